@@ -19,7 +19,7 @@ pub use deletion::{Deletion, Step};
 use ebb_api::{
     Cluster, Objects, Place, Pod, RecordKey, RequestRecord, Role, Touched, Uid, Volume, VolumeLabel,
 };
-use ebb_protocol::{ClusterId, format, guard::Guard, launch::Directory};
+use ebb_protocol::{ClusterId, guard::Guard, launch::Directory};
 
 /// How long a pod found on disk, and not running, waits for the orchestrator's word.
 pub const RESUME_AFTER: Duration = Duration::from_secs(1);
@@ -159,7 +159,7 @@ impl Core {
     fn keep_records(&mut self, objects: &Objects) -> Option<Action> {
         let term = objects.serial(&RecordKey::Term).term;
         let must_wait = objects.hosts.get(&self.name).is_some_and(|host| host.lacks_records)
-            || needs_signatures(objects) && objects.records_for(&self.name).any(|it| it.signed.is_none());
+            || objects.records_for(&self.name).any(|it| it.signed.is_none());
         if must_wait || term < self.term || objects.records_for(&self.name).eq(&self.records) {
             return None;
         }
@@ -211,8 +211,8 @@ impl Core {
         {
             return None;
         }
-        let label = VolumeLabel::new(volume, objects)
-            .filter(|it| !volume.is_pending && (it.signed.is_some() || !needs_signatures(objects)))?;
+        let label =
+            VolumeLabel::new(volume, objects).filter(|it| !volume.is_pending && it.signed.is_some())?;
         (self.labels.get(&uid) != Some(&label)).then(|| {
             self.labels.insert(uid, label.clone());
             Action::Label(Box::new(label))
@@ -268,11 +268,6 @@ impl Core {
             );
         }
     }
-}
-
-/// A control machine that is rebuilt with release 0.4.0 signs nothing, and leads until it has changed its program.
-fn needs_signatures(objects: &Objects) -> bool {
-    format::is_finalized() || objects.upgrade().is_some_and(|it| it.format >= 2)
 }
 
 fn has_tombstone(objects: &Objects, name: &str, kept: &Kept) -> bool {

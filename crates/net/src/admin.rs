@@ -10,7 +10,7 @@ use ebb_protocol::admin::{
 use ebb_protocol::launch::Directory;
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::Survey;
-use ebb_protocol::{BootId, ClusterId, Lineage, MemberId, format, lineage};
+use ebb_protocol::{BootId, ClusterId, Lineage, MemberId, lineage};
 use ebb_tls::Keyring;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -50,7 +50,7 @@ pub enum DirectCall {
     Inspect,
     ForceQuorum(Inventory),
     ReadMap,
-    /// Of format 2. With the lineages of the earlier recoveries that the caller's store made.
+    /// With the lineages of the earlier recoveries that the caller's store made.
     ForceQuorumAfter(Inventory, BTreeSet<Lineage>),
     FoundAgain {
         seed: MemberSpec,
@@ -75,9 +75,10 @@ impl DirectCall {
     }
 
     pub fn force_quorum(inventory: Inventory, earlier: BTreeSet<Lineage>) -> Self {
-        match format::is_finalized() && !earlier.is_empty() {
-            true => Self::ForceQuorumAfter(inventory, earlier),
-            false => Self::ForceQuorum(inventory),
+        if earlier.is_empty() {
+            Self::ForceQuorum(inventory)
+        } else {
+            Self::ForceQuorumAfter(inventory, earlier)
         }
     }
 }

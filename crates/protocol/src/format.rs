@@ -114,11 +114,6 @@ pub fn committed() -> Format {
     Features::of_process().committed()
 }
 
-/// Whether format 2 may be written, which is always so. Its callers are to be deleted.
-pub fn is_finalized() -> bool {
-    true
-}
-
 pub fn commit(format: Format) {
     Features::of_process().commit(format);
 }

@@ -14,8 +14,9 @@ use crate::support::{Tool, eventually, signal};
 fn files_in(folder: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
     let mut files = BTreeMap::new();
     for entry in fs::read_dir(folder).unwrap().map(Result::unwrap) {
-        files
-            .extend(entry.file_type().unwrap().is_dir().then(|| files_in(&entry.path())).unwrap_or_default());
+        if entry.file_type().unwrap().is_dir() {
+            files.extend(files_in(&entry.path()));
+        }
         files.insert(entry.path(), fs::read(entry.path()).ok());
     }
     files

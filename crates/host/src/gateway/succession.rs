@@ -35,7 +35,7 @@ use crate::runtime::off_thread;
 use crate::upgrade::Follower;
 use crate::upgrade::unit::Unit;
 
-/// Follows a cluster's name in that message. Release 0.4.0 takes it for a cluster that it doesn't serve.
+/// Follows a cluster's name in that message.
 const ALL_PASSED: &str = " has passed";
 const POLL: Duration = Duration::from_millis(10);
 /// A cluster that is down has no map to give.

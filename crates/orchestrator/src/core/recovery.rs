@@ -83,7 +83,7 @@ impl Transaction<'_> {
             let best = BTreeMap::from_iter(shards.into_iter().map(|shard| (shard.slots, shard)));
             (new.shards, new.is_partial) = (best.into_values().collect(), before.is_partial);
         }
-        if shown.as_ref() != before && ebb_protocol::format::is_finalized() {
+        if shown.as_ref() != before {
             self.change(Change::Shown(name, shown));
         }
         Ok(())
