@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""Two controllers of an installation that began with this release are added with the `ebb` of 0.4.0 ($EBB_PREVIOUS). One leads for a
-while. All control machines are then lost, and the first is rebuilt from `recovery` with this release.
+"""Two controllers of an installation that began with this release are added with the `ebb` of the release before (EBB_PREVIOUS).
+One leads for a while. All control machines are then lost, and the first is rebuilt from `recovery` with this release.
 
 Such a controller must be refused, as such a host is, or else the cluster must be adopted again (docs/adoption.md).
 With `--control` all of them run this release.

@@ -24,7 +24,7 @@ with Lab() as lab:
         lab.ebb("down")
         meanwhile()
         harness.EBB = program
-        lab.ebb("up", check=False)
+        lab.ebb("up", *["--convert"] * (program == new), check=False)
 
     lab.start("--hosts", "a=2,b=2,c=2,d=2,e=2", mib=1, members=10, coordinators=3)
     later = [] if whole else [lab.members()[name]["host"] for name in lab.status()["coordinators"]]

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The release before (EBB_PREVIOUS) backs `db` up across splits of its shards, and accepts a restore of each backup. An upgrade
 begins at once. No fault is injected.
 

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A new host with an earlier release fetches the installation's program (docs/upgrades.md). A refusal would do too.
 
-An installation begins with 0.5.0. A machine whose image still has 0.4.0 (EBB_PREVIOUS) joins, to replace a host that is then retired.
-With --control the installation began with 0.4.0, and was upgraded and finalized.
+An installation begins with this release. A machine whose image still has the one before (EBB_PREVIOUS) joins, to replace a host that
+is then retired. With --control the installation began with the release before, and was upgraded and finalized.
 """
 
 import harness

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A lone controller was upgraded from 0.4.0 ($EBB_PREVIOUS). Before finalizing, an admin adds a controller with the `ebb` of 0.4.0.
+"""A lone controller was upgraded from the release before (EBB_PREVIOUS). Before finalizing, an admin adds a controller with that `ebb`.
 
 `ebb up` works "whichever `ebb` you run", and you "replace your own `ebb` once you have finalized" (docs/upgrades.md).
 With `--control` the admin uses the new `ebb`.

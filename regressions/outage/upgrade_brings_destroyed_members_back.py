@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A cluster is resized from 20 members to 5 in several steps under $EBB_PREVIOUS, and converges. It is then upgraded, with no fault.
+"""A cluster is resized from 20 members to 5 in several steps under 0.4.0 (EBB_0_4_0), and converges. It is then converted.
 
-Its clients must "wait for about a second" (docs/upgrades.md), and no destroyed member may be awaited. With `LOST=1` the store is lost
-and rebuilt before the upgrade. With `--control` the cluster has 5 members from the start.
+Its coordinators replay the old steps, and no destroyed member may be awaited. With `LOST=1` the store is lost and rebuilt before the
+conversion. With `--control` the cluster has 5 members from the start.
 """
 
 import harness
@@ -11,7 +11,7 @@ from harness import *
 IS_CONTROL, IS_LOST = "--control" in sys.argv, bool(os.environ.get("LOST"))
 
 with Lab() as lab:
-    harness.EBB = os.environ["EBB_PREVIOUS"]
+    harness.EBB = os.environ["EBB_0_4_0"]
     lab.start("--hosts", "a=1,b=1,c=1,d=1,e=1", mib=2, members=5 if IS_CONTROL else 20, coordinators=3, shards=16)
     for members in [] if IS_CONTROL else [19, 18, 5, 12, 5, 12, 5, 6, 5]:
         lab.scale(members)
@@ -25,15 +25,12 @@ with Lab() as lab:
     time.sleep(3)
 
     seen = len(lab.json("events", "db"))
-    for writer in lab.writers:
-        writer.stall = 0.0
-    lab.ebb("upgrade", "--to", EBB, "--soak", "1s")
+    lab.ebb("down")
+    harness.EBB = EBB
+    lab.ebb("up", "--convert")
     code = lab.ebb("wait", "--all", "--timeout", "60s", check=False).returncode
     lab.show()
     awaited = [it["message"] for it in lab.json("events", "db")[seen:] if "to report their volumes" in it["message"]]
-    stall = max(writer.stall for writer in lab.writers)
     lab.expect(not awaited, f"no destroyed member is awaited {awaited[:1] or ''}".strip())
-    lab.expect(code == 0, "the upgrade ends")
-    lab.figure = (
-        f"destroyed members were awaited: {bool(awaited)}, writes stopped for {stall:.1f} s, wait exited {code}"
-    )
+    lab.expect(code == 0, "the cluster converges")
+    lab.figure = f"destroyed members were awaited: {bool(awaited)}, wait exited {code}"

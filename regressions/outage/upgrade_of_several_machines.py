@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An earlier release's three control machines and three hosts come up by the changelog's steps, each with an identity of its own.
 
-The old token leaves the hosts, adds no host, and works for commands until it is revoked. EBB_OLD is that release. One that
+The old token leaves the hosts, adds no host, and works for commands until it is revoked. EBB_SHARED_TOKEN is that release. One that
 has only one controller needs CONTROLLERS=1.
 """
 
@@ -9,7 +9,7 @@ import harness
 from harness import *
 from machines import CONTROL_IP, Machines
 
-OLD, HOSTS = os.path.abspath(os.environ["EBB_OLD"]), ["a-1", "b-1", "c-1"]
+OLD, HOSTS = os.path.abspath(os.environ["EBB_SHARED_TOKEN"]), ["a-1", "b-1", "c-1"]
 OTHERS = [f"control-{number}" for number in range(2, int(os.environ.get("CONTROLLERS", 3)) + 1)]
 URL = f"https://{CONTROL_IP}:7400"
 

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Three controllers are upgraded from 0.4.0 ($EBB_PREVIOUS). Their leader dies during `ebb ca --rotate`, and the admin repeats the
-command. The upgrade is rolled back, and the dead controller returns.
+"""Three controllers are upgraded from the release before (EBB_PREVIOUS). Their leader dies during `ebb ca --rotate`, and the admin
+repeats the command. The upgrade is rolled back, and the dead controller returns.
 
-If the second command exited 0, its key must stand. If it was refused, it must work once that controller is back. Release 0.4.0 chooses
-between two keys by chance, so the first is given the id that wins. With `--control` the leader dies just before the first command.
+If the second command exited 0, its key must stand. If it was refused, it must work once that controller is back. The first key is given
+the id that would win a choice by chance. With `--control` the leader dies just before the first command.
 """
 
 import harness

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An installation comes from 735e710f (EBB_OLD) by the changelog's steps. A machine that was handed back still has the old token, and
+"""An installation comes from 735e710f (EBB_SHARED_TOKEN) by the changelog's steps. A machine that was handed back still has the old token, and
 joins under the name of a spare host that is switched off. The admin then revokes `shared`.
 
 That token adds no machine, so this one must be no host. With `--control` it joins under a name of its own.
@@ -9,7 +9,7 @@ import harness
 from harness import *
 from machines import CONTROL_IP, Machines
 
-OLD, HOSTS, URL = os.path.abspath(os.environ["EBB_OLD"]), ["a-1", "b-1", "c-1"], f"https://{CONTROL_IP}:7400"
+OLD, HOSTS, URL = os.path.abspath(os.environ["EBB_SHARED_TOKEN"]), ["a-1", "b-1", "c-1"], f"https://{CONTROL_IP}:7400"
 UP = ["up", "--hosts", "none", "--listen", f"{CONTROL_IP}:7400"]
 
 with Lab() as lab:

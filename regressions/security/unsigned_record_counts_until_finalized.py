@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""An installation of release 0.4.0 (EBB_PREVIOUS) is upgraded, and not finalized. On one keeper a cluster's record then loses its
+"""An installation of the release before (EBB_PREVIOUS) is upgraded, and not finalized. On one keeper a cluster's record then loses its
 signature and its `deletionProtection`, and gets a higher serial. The store is lost.
 
 The cluster must stay protected. With `--control` the upgrade is finalized first.

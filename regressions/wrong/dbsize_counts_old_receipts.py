@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`DBSIZE` must not count the keys in which the first release kept the `proxy` user's receipts, which `SCAN` hides.
 
-The script writes such keys through the build in EBB_PREVIOUS, which still takes them. With --control it writes none.
+The script writes such keys through release 0.4.0 (EBB_0_4_0), which still takes them. With --control it writes none.
 """
 
 import harness
@@ -19,7 +19,7 @@ def connect():
 
 
 with Lab() as lab:
-    harness.EBB = os.environ["EBB_PREVIOUS"]
+    harness.EBB = os.environ["EBB_0_4_0"]
     lab.ebb("up", "--hosts", "a=1,b=1,c=1")
     lab.create(members=3, coordinators=3, shards=1)
     link, keys = connect(), [b"mine %d" % number for number in range(KEYS)]
@@ -31,7 +31,7 @@ with Lab() as lab:
     lab.expect(all(link.call("SET", key, "v") == "OK" for key in keys), "the keys are written")
     lab.ebb("down")
     harness.EBB = EBB
-    lab.ebb("up")
+    lab.ebb("up", "--convert")
     lab.converges(30)
     count = connect().call("DBSIZE")
     lab.expect(count == KEYS, "DBSIZE counts only the user's keys")

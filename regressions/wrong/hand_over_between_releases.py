@@ -90,6 +90,5 @@ with Lab() as lab:
     lab.say(f"paused: {[(name, hosts()[name]['version']) for name in pair]}; mishaps so far: {dict(mishaps)}")
     mishaps.clear()
     there_and_back(host)
-    # ioredis makes no stopover until the upgrade is finalized, so the calls behind its redirected one are refused.
-    lab.expect(set(mishaps) <= {"ioredis refused"}, "no write is miscounted or left in doubt")
+    lab.expect(not mishaps, "no write is miscounted, refused or left in doubt")
     lab.figure = str(dict(mishaps) or "no mishap")
