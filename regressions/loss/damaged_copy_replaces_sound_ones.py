@@ -20,7 +20,7 @@ with Lab() as lab:
 
     def has(path):
         try:
-            return value in path.read_bytes()
+            return pages_of_table(path) and value in path.read_bytes()
         except FileNotFoundError:
             return False
 

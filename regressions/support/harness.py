@@ -153,10 +153,20 @@ def value_of(key, size):
     return hashlib.shake_128(key.encode()).digest(size // 32 * 32)
 
 
+def stripes(pages: int) -> int:
+    return max(1, pages // 64)
+
+
+def pages_of_table(path: pathlib.Path) -> int | None:
+    """How many pages its body has. A table that is still being written has none yet."""
+    size = path.stat().st_size
+    return next((n for n in range(size // 4096, 0, -1) if (n + stripes(n)) * 4096 + n * 8 + 62 == size), None)
+
+
 def spoil_table(path: pathlib.Path, at: int, nearby: bool = False) -> None:
     """Flips a bit of a table, and another that keeps it from being repaired: in its parity, or the stripe's next page."""
-    size, stripes = path.stat().st_size, lambda pages: max(1, pages // 64)
-    pages = next(n for n in range(size // 4096, 0, -1) if (n + stripes(n)) * 4096 + n * 8 + 62 == size)
+    pages = pages_of_table(path)
+    assert pages, f"{path} is not a whole table"
     # What follows the body is computed from it again, unless the body's own end is bad too.
     in_body = min(at, pages * 4096 - 1)
     in_parity = (pages + in_body // 4096 % stripes(pages)) * 4096 + in_body % 4096
