@@ -8,6 +8,6 @@
 
 **Fix.** None has been tried. A leader of 0.5.0 could itself hold back proposals until it has heard enough members. A member could keep such a copy until the finalize, unless room is short.
 
-**Tests.** The scripts `unfinalized_old_coordinators_outrun_late_members` and `unfinalized_member_frees_the_last_sound_copy`, which are expected to fail.
+**Tests.** Two scripts showed it, and were [deleted](../scripts-that-run.md#scripts-for-040) with format 1.
 
 **Since 0.6.0** this can't arise, and the rules for it are gone. That release never writes format 1 or runs beside 0.4.0, whose homes take a [conversion](../converting-old-homes.md).

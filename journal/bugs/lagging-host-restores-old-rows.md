@@ -12,6 +12,6 @@
 
 **What is left**, from the code and with no test. A host that first joins with 0.4.0 during a restore, and can't follow the upgrade, could still be given a member.
 
-**Tests.** The last part of `no_restore_is_left_to_a_release_that_misreads_backups`, and the scripts `lagging_host_restores_old_rows` and `upgrade_by_restart_restores_old_rows`.
+**Tests.** The script `upgrade_by_restart_restores_old_rows`, now with 0.5.0. The others were [deleted](../scripts-that-run.md#scripts-for-040) with the rule.
 
 **Since 0.6.0** this can't arise, and the rules for it are gone. That release never writes format 1 or runs beside 0.4.0, whose homes take a [conversion](../converting-old-homes.md).

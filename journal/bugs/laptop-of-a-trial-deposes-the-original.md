@@ -14,5 +14,5 @@ The laptop can't tell an original from a group that was cut off, so it still fol
 **Cost.** An old group that only a laptop can reach goes on leading. The [keepers](../record-of-requests.md) still refuse its requests. Until an upgrade from 0.4.0 is finalized the shared token is still believed, since that release's agents have nothing else.
 
 **Tests.** `a_laptop_that_knows_a_trials_lineage_costs_the_original_no_log`, and the script of this name.
-`unfinalized_laptop_deposes_the_original` shows the shared token's case on a lone controller, and is expected to fail. It passes after a finalize.
-It needs a home that began before 0.4.0: with the token of one that began on 0.4.0, the original kept its lead.
+Another script showed the shared token's case on a lone controller, and was [deleted](../scripts-that-run.md#scripts-for-040) with format 1.
+It needed a home that began before 0.4.0: with the token of one that began on 0.4.0, the original kept its lead.
