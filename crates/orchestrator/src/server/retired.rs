@@ -36,6 +36,8 @@ pub fn answer_request(app: &App, request: &Request) -> Option<Result<Reply>> {
 pub async fn answer_query(app: &App, host: &str, query: &Query) -> Option<Result<Response>> {
     match *query {
         Query::Ping | Query::CheckVersion(_) => None,
+        // A gateway asks this of the clusters that it isn't shown, and watches no further until it is answered.
+        Query::Destroyed(_) => Some(Ok(json([(); 0]))),
         Query::Changes { after, wait, .. } => {
             let delta = app.service.changes(&Filter::Upgrade, after, wait).await;
             Some(delta.map(|mut delta| {
