@@ -82,6 +82,10 @@ impl Machine {
         self.process.iter().flat_map(|process| process.replica.rows(process.clock.read(now))).collect()
     }
 
+    pub fn log(&self) -> Option<ebb_api::ControllerLog> {
+        self.process.as_ref().map(|process| process.replica.log())
+    }
+
     pub fn jump_clock(&mut self, ahead: Duration) {
         self.process.iter_mut().for_each(|process| process.clock.jump(ahead));
     }

@@ -227,8 +227,9 @@ impl Group {
         if !self.losses.may_be_stuck {
             fail(Promise::Convergence, "no controller leads, though enough of them have their disks".into());
         }
-        let fullest = self.machines.iter().max_by_key(|(_, machine)| machine.disk.log.len());
-        let id = *fullest.expect("there are machines").0;
+        // As `ebb up --recover-controllers` chooses.
+        let best = self.machines.iter().max_by_key(|(_, machine)| machine.log().and_then(|log| log.last));
+        let id = *best.expect("there are machines").0;
         info!("a person restarts the quorum on {id}");
         self.led_at = self.now;
         if self.losses.has_spoilt_disks || !self.losses.has_grown {

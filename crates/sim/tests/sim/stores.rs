@@ -14,3 +14,9 @@ fn so_does_every_change_of_a_token_or_a_user() {
     let runs: Vec<_> = (0..100).into_par_iter().map(run).collect::<Result<_, _>>().unwrap();
     assert!(runs.iter().map(|run| run.acknowledged_writes).sum::<u64>() > 400);
 }
+
+#[test]
+#[ignore = "an open bug: docs/known-issues.md"]
+fn a_destruction_is_told_from_what_followed_it_through_many_old_stores() {
+    assert_eq!([57000096, 57000171].map(|seed| ebb_sim::stores::run(seed).err()), [None, None]);
+}
