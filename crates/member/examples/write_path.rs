@@ -163,6 +163,7 @@ fn run(folder: &Path, keeps_receipts: bool) {
             cluster: ClusterId(1),
             member,
             boot: BOOT,
+            features: Default::default(),
             cache_bytes: 64 << 20,
             wake: Arc::new(move || waker.send(()).unwrap_or_default()),
         };

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use ebb_coordinator::ControlPlane;
+use ebb_protocol::format::Features;
 use ebb_protocol::launch::{BAD_CONFIG_EXIT_CODE, LAUNCH_FORMAT, MemberLaunch};
 use ebb_protocol::store::Store;
 use ebb_protocol::{BootId, LogLevel};
@@ -110,6 +111,7 @@ fn open_store(
         cluster: launch.cluster,
         member: launch.member,
         boot,
+        features: Features::of_process().clone(),
         cache_bytes: launch.config.cache_size,
         wake: Arc::new(move || {
             batching.note_store_wake();

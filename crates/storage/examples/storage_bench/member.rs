@@ -37,6 +37,7 @@ impl Member {
             cluster: ClusterId(1),
             member: MemberId(number as u32),
             boot: BootId(rand::random()),
+            features: Default::default(),
             cache_bytes: 64 << 20,
             wake: Arc::new(move || waker.try_send(()).unwrap_or_default()),
         };

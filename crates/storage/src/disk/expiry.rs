@@ -173,6 +173,19 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Tab
     Ok(Vec::deserialize(deserializer)?.into_iter().map(|StoredTable(meta)| meta).collect())
 }
 
+/// The same for a single table.
+pub mod one_table {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(table: &TableMeta, serializer: S) -> Result<S::Ok, S::Error> {
+        StoredTable(*table).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<TableMeta, D::Error> {
+        Ok(StoredTable::deserialize(deserializer)?.0)
+    }
+}
+
 /// From format 2, deadlines with no rows are a mark: the true count follows, with the quantiles by rows.
 struct StoredTable(TableMeta);
 

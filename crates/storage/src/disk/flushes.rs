@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
+use ebb_protocol::log::EntryId;
 use ebb_protocol::store::Store;
 
 use super::DiskStore;
@@ -180,14 +181,14 @@ impl DiskStore {
             started,
             spilled_after,
         };
-        let subject = Subject {
-            shard,
-            ranks: self.sharding.ranks(shard),
-            incarnation: replica.incarnation,
-            millis: replica.tree.millis(),
-        };
+        let subject = Subject::of(shard, replica, self.sharding);
+        let mut log = replica.state.log.clone();
+        let entries = replica
+            .flushed_entry()
+            .zip(log.position_at(applied).map(|position| EntryId { position, checksum }));
+        log.trim_up_to(replica.last_not_recent());
         let older_runs = if replica.treeless { Vec::new() } else { replica.tree.runs.clone() };
-        (subject, plan, FlushInput { memtables, applied, older_runs, spilled })
+        (subject, plan, FlushInput { memtables, entries, older_runs, log, spilled })
     }
 
     pub(super) fn finish_flush(

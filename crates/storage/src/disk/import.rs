@@ -12,7 +12,8 @@ use ebb_protocol::ShardId;
 use ebb_protocol::copy::{CopyFailure, End};
 use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::log::receipt_rank;
-use ebb_protocol::log::{Checksum, Position};
+use ebb_protocol::log::{Checksum, EntryId, Position};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -22,6 +23,7 @@ use super::copy_socket::{CopySocket, joins_two_machines};
 use super::direct::{self, Appender, BLOCK_BYTES};
 use super::governor::Purpose;
 use super::parts::{PartialCopy, Parts};
+use super::table::label::{Contents, Cover};
 use super::table::{BadTable, Table, TableCache, TableMeta, TableWriter};
 use super::tree::Run;
 use super::volume::WRITE_BEHIND_BYTES;
@@ -67,6 +69,7 @@ impl DiskCopy {
 
 pub struct Import {
     pub(super) shard: ShardId,
+    pub(super) sharding: Sharding,
     pub(super) table_cache: Arc<TableCache>,
     pub(super) partial: Arc<PartialCopy>,
 }
@@ -216,7 +219,15 @@ impl Import {
                 run.last_entry,
             ));
         }
-        match Run::new(newest.finish()?, offer.shadow, Some(offer.position.index)) {
+        let after = runs.first().map_or(Some(EntryId::default()), |run| Some(run.bounds()?.1));
+        let through = EntryId { position: offer.position, checksum: offer.checksum };
+        let cover = after.map(|after| Cover {
+            shard: self.shard,
+            sharding: self.sharding,
+            ranks: self.sharding.ranks(self.shard),
+            contents: Contents::Rows { after, through, clock: offer.clock.clone() },
+        });
+        match Run::new(newest.covering(cover).finish()?, offer.shadow, Some(offer.position.index)) {
             Some(newest) => runs.insert(0, newest),
             None if runs.is_empty() => {}
             None => self.table_cache.volume.sync_folder()?,

@@ -6,7 +6,9 @@ use std::sync::{Arc, Weak, mpsc};
 use std::thread::JoinHandle;
 
 use ebb_protocol::ShardId;
-use ebb_protocol::log::Checksum;
+use ebb_protocol::expiry::ClockRecord;
+use ebb_protocol::log::{Checksum, EntryId, LogShape};
+use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::Place;
 
 use super::backlog::spill_row;
@@ -16,11 +18,12 @@ use super::governor::Purpose;
 use super::log::scrub;
 use super::mend::{Mended, Mender};
 use super::read_back::{self, Findings, Governed, ReadSpeed, Throttle};
-use super::replica::Stamp;
+use super::replica::{Replica, Stamp};
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::suspects::Rechecked;
+use super::table::label::{Contents, Cover};
 use super::table::{BadTable, Fault, Table, TableCache, TableWriter};
-use super::tree::{Rows, Run, newest_rows};
+use super::tree::{Rows, Run, newest_entry, newest_rows};
 use super::upgrade::Upgraded;
 use super::volume::spawn;
 use crate::memtable::Memtable;
@@ -58,20 +61,41 @@ pub struct Subject {
     pub shard: ShardId,
     pub ranks: Range<u64>,
     pub incarnation: u64,
-    /// The shard's time, as committed.
-    pub millis: u64,
+    pub sharding: Sharding,
+    /// As committed.
+    pub clock: Option<ClockRecord>,
 }
 
 impl Subject {
+    pub fn of(shard: ShardId, replica: &Replica, sharding: Sharding) -> Self {
+        let (ranks, clock) = (sharding.ranks(shard), replica.tree.clock.clone());
+        Self { shard, ranks, incarnation: replica.incarnation, sharding, clock }
+    }
+
+    fn cover(&self, contents: Contents) -> Cover {
+        Cover { shard: self.shard, sharding: self.sharding, ranks: self.ranks.clone(), contents }
+    }
+
+    pub fn cover_of_rows(&self, (after, through): (EntryId, EntryId)) -> Cover {
+        self.cover(Contents::Rows { after, through, clock: self.clock.clone() })
+    }
+
+    /// What is left of a table's cover once it has only the shard's own rows.
+    fn own_part(&self, whole: Cover) -> Option<Cover> {
+        let ranks = whole.ranks.start.max(self.ranks.start)..whole.ranks.end.min(self.ranks.end);
+        Some(Cover { ranks, ..self.cover_of_rows(whole.bounds()?) })
+    }
+
     /// Of rows in order, leaves out those that a split has given to other shards, and deletes those that have expired.
     fn own(
         &self,
         rows: impl Iterator<Item = Result<Row, BadTable>>,
     ) -> impl Iterator<Item = Result<Row, BadTable>> {
         let rank = |row: &Result<Row, BadTable>| row.as_ref().ok().map(|row| row.rank);
+        let millis = self.clock.as_ref().map_or(0, ClockRecord::millis);
         rows.skip_while(move |row| rank(row).is_some_and(|rank| rank < self.ranks.start))
             .take_while(move |row| rank(row).is_none_or(|rank| rank < self.ranks.end))
-            .map(|row| Ok(row?.at(self.millis)))
+            .map(move |row| Ok(row?.at(millis)))
     }
 }
 
@@ -99,8 +123,10 @@ pub struct MergePlan {
 
 pub struct FlushInput {
     pub memtables: Vec<Arc<Memtable>>,
-    pub applied: u64,
+    /// The last entries in the older runs and in the memtables, unless it has no tree.
+    pub entries: Option<(EntryId, EntryId)>,
     pub older_runs: Vec<Run>,
+    pub log: LogShape,
     pub spilled: Vec<StoredEntry>,
 }
 
@@ -232,8 +258,18 @@ impl Jobs {
                 give_way();
             }
             let sources = runs.iter().map(|run| counted(run.all_rows(), &merged_bytes));
-            let merged = Writer { boundary, is_called_off, ..writer }
-                .write(subject.own(newest_rows(sources.collect())), is_oldest);
+            let after = if is_oldest {
+                Some(EntryId::default())
+            } else {
+                runs[runs.len() - 1].bounds().map(|it| it.0)
+            };
+            let cover =
+                after.zip(runs[0].bounds().map(|it| it.1)).map(|bounds| subject.cover_of_rows(bounds));
+            let merged = Writer { boundary, is_called_off, ..writer }.write(
+                subject.own(newest_rows(sources.collect())),
+                is_oldest,
+                cover,
+            );
             let output = merged.map(|tables| {
                 let mut run = Run::new(tables, Shadow::default(), runs[0].last_entry)?;
                 if !is_oldest {
@@ -260,7 +296,8 @@ impl Jobs {
             let trimmed = run.tables_to_trim().into_iter().map(|(table, is_shared)| match is_shared {
                 true => {
                     let rows = counted(Box::new(table.all_rows()), &trimmed_bytes);
-                    writer.write(subject.own(newest_rows(vec![rows])), false)
+                    let cover = table.cover().and_then(|whole| subject.own_part(whole));
+                    writer.write(subject.own(newest_rows(vec![rows])), false, cover)
                 }
                 false => Ok(vec![table.clone()]),
             });
@@ -311,7 +348,7 @@ impl Jobs {
                 writer.boundary = Some(table.meta.first_rank);
                 Ok(Some((
                     table.meta.number,
-                    writer.write(newest_rows(vec![Box::new(table.all_rows())]), false)?,
+                    writer.write(newest_rows(vec![Box::new(table.all_rows())]), false, None)?,
                 )))
             };
             let mut tables = tables.iter().filter_map(Weak::upgrade);
@@ -429,20 +466,27 @@ struct Writer {
 
 impl Writer {
     fn flush(&self, subject: &Subject, input: FlushInput) -> Result<Flushed, Fault> {
-        let FlushInput { memtables, applied, older_runs, spilled } = input;
+        let FlushInput { memtables, entries, older_runs, log, spilled } = input;
         let shadow = Shadow::cast_by(&memtables, &older_runs);
         let sources = memtables.iter().map(|memtable| Box::new(memtable.all_rows().map(Ok)) as Rows);
-        let tables = self.write(subject.own(newest_rows(sources.collect())), older_runs.is_empty())?;
-        let spills = self.write(spilled.into_iter().map(spill_row).map(Ok), false)?;
-        Ok(Flushed { run: Run::new(tables, shadow, Some(applied)), spills })
+        let cover = entries
+            .map(|(flushed, applied)| subject.cover_of_rows((newest_entry(&older_runs, flushed), applied)));
+        let tables = self.write(subject.own(newest_rows(sources.collect())), older_runs.is_empty(), cover)?;
+        let cover = Some(subject.cover(Contents::Entries(log)));
+        let spills = self.write(spilled.into_iter().map(spill_row).map(Ok), false, cover)?;
+        Ok(Flushed {
+            run: Run::new(tables, shadow, entries.map(|(_, applied)| applied.position.index)),
+            spills,
+        })
     }
 
     fn write(
         &self,
         rows: impl Iterator<Item = Result<Row, BadTable>>,
         drop_deletions: bool,
+        cover: Option<Cover>,
     ) -> Result<Vec<Arc<Table>>, Fault> {
-        let mut writer = TableWriter::new(&self.table_cache).divided_at(self.boundary);
+        let mut writer = TableWriter::new(&self.table_cache).divided_at(self.boundary).covering(cover);
         for row in rows {
             let row = row.map_err(Fault::Input)?;
             if self.closing.load(Ordering::Relaxed) {

@@ -83,10 +83,16 @@ mod tests {
             cluster: ClusterId(1),
             member: MemberId(1),
             boot: BootId(1),
+            features: Default::default(),
             cache_bytes: 0,
             wake: Arc::new(|| {}),
         };
-        let tables = Arc::new(TableCache::new(Arc::new(Volume::open(&options).unwrap()), 0, 1 << 20));
+        let tables = Arc::new(TableCache::new(
+            Arc::new(Volume::open(&options).unwrap()),
+            0,
+            1 << 20,
+            options.features,
+        ));
         let run = |entry: u64| {
             let mut writer = TableWriter::new(&tables);
             for rank in [0, entry] {

@@ -12,13 +12,14 @@ use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
-use ebb_protocol::log::Position;
+use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::store::{Layer, Place, RowPage, SalvageProgress, Store};
 
 use super::jobs::{Report, Reporter, Subject};
 use super::layers;
 use super::replica::Replica;
 use super::shadow::Shadow;
+use super::table::label::Cover;
 use super::table::{Fault, TableCache, TableWriter};
 use super::tree::{Run, Tree};
 use super::{DiskCopy, DiskStore};
@@ -47,6 +48,7 @@ pub type Mends = BTreeMap<ShardId, Mend>;
 pub struct Mender {
     pub subject: Subject,
     pub tree: Tree,
+    cover: Option<Cover>,
     pages: mpsc::Receiver<RowPage>,
 }
 
@@ -60,7 +62,7 @@ impl Mender {
         reporter: &Reporter,
         is_closing: impl Fn() -> bool,
     ) -> Mended {
-        let mut writer = TableWriter::new(table_cache);
+        let mut writer = TableWriter::new(table_cache).covering(self.cover.clone());
         let mut next = Some((self.subject.ranks.start, Bytes::new()));
         while let Some(from) = next {
             let page = self.tree.rows(&from, self.subject.ranks.end, PAGE_BYTES).or_else(|bad| {
@@ -151,9 +153,12 @@ impl DiskStore {
             pages,
         };
         self.mends.insert(shard, mend);
-        let subject =
-            Subject { shard, ranks: self.sharding.ranks(shard), incarnation, millis: tree.millis() };
-        self.jobs.mend(Mender { subject, tree, pages: taken });
+        let replica = &self.replicas[&shard];
+        let subject = Subject::of(shard, replica, self.sharding);
+        // A salvage may lack keys, so its tables must never pass for the shard as it was at some entry.
+        let through = replica.flushed_entry().filter(|_| !is_salvage);
+        let cover = through.map(|through| subject.cover_of_rows((EntryId::default(), through)));
+        self.jobs.mend(Mender { subject, tree, cover, pages: taken });
     }
 
     /// The mend of the tree that the shard has now.

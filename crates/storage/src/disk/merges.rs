@@ -195,12 +195,7 @@ impl DiskStore {
 
     fn start_merge(&mut self, shard: ShardId, lane: Lane, choice: Choice) {
         let replica = self.replicas.change(shard);
-        let subject = Subject {
-            shard,
-            ranks: self.sharding.ranks(shard),
-            incarnation: replica.incarnation,
-            millis: replica.tree.millis(),
-        };
+        let subject = Subject::of(shard, replica, self.sharding);
         let all_runs = replica.tree.runs.len();
         let runs = &mut replica.tree.runs[choice.runs.clone()];
         runs.iter_mut().for_each(|run| run.merging = true);

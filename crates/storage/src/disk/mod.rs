@@ -37,6 +37,7 @@ mod read_back;
 mod readers;
 mod reads;
 mod rebuild;
+mod reclaim;
 pub mod recount;
 mod recovery;
 mod replay;
@@ -166,7 +167,12 @@ impl DiskStore {
     /// Also returns whether all that was read is known to be durable.
     fn recover(options: &Options, limits: Limits) -> io::Result<(Self, bool)> {
         let volume = Arc::new(Volume::open(options)?);
-        let table_cache = Arc::new(TableCache::new(volume.clone(), options.cache_bytes, limits.table_bytes));
+        let table_cache = Arc::new(TableCache::new(
+            volume.clone(),
+            options.cache_bytes,
+            limits.table_bytes,
+            options.features.clone(),
+        ));
         let mut found = recovery::recover(&table_cache)?;
         spill_damage::cut_logs(&volume, &mut found)?;
         let old_mark = MarkFile::read(&options.marks_dir)?;
@@ -303,7 +309,12 @@ impl DiskStore {
     }
 
     pub fn import(&mut self, shard: ShardId) -> Import {
-        Import { shard, table_cache: self.table_cache.clone(), partial: self.partial_copies.want(shard) }
+        Import {
+            shard,
+            sharding: self.sharding,
+            table_cache: self.table_cache.clone(),
+            partial: self.partial_copies.want(shard),
+        }
     }
 
     fn replica(&mut self, shard: ShardId) -> &mut Replica {
@@ -446,4 +457,4 @@ fn start_log(
 }
 
 #[cfg(test)]
-ebb_pins::pin! { postcard: copy::Opening, copy::RowChunk, crate::Mark; }
+ebb_pins::pin! { postcard: copy::Opening, copy::RowChunk, crate::Mark, table::label::Label; }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ebb_protocol::expiry::ClockRecord;
+use ebb_protocol::format::Features;
 use ebb_protocol::log::{Effect, Entry, receipt_rank};
 use ebb_protocol::slots::rank_of;
 
@@ -50,7 +51,12 @@ pub fn read_folder(
             staged => staged.map_err(in_context(&from))?,
         }
     }
-    let table_cache = Arc::new(TableCache::new(volume.clone(), CACHE_BYTES, Limits::default().table_bytes));
+    let table_cache = Arc::new(TableCache::new(
+        volume.clone(),
+        CACHE_BYTES,
+        Limits::default().table_bytes,
+        Features::default(),
+    ));
     let mut found = recover(&table_cache)?;
     damage.extend(found.damaged.then(|| "its log is damaged".to_string()));
     let fragments = fragments::add_to_stored(&volume, &found.fragments);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_files::stamp::Origin;
+use ebb_protocol::format::Features;
 use ebb_protocol::{BootId, ClusterId, MemberId};
 
 #[derive(Clone)]
@@ -18,6 +19,7 @@ pub struct Options {
     pub cluster: ClusterId,
     pub member: MemberId,
     pub boot: BootId,
+    pub features: Features,
     pub cache_bytes: u64,
     /// Called, from any thread, when `maintain` should run.
     pub wake: Arc<dyn Fn() + Send + Sync>,

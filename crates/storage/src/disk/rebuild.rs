@@ -27,7 +27,8 @@ impl Table {
         if self.meta.bytes > table_cache.volume.room() || !self.has_every_row() {
             return None;
         }
-        let mut writer = TableWriter::new(table_cache).divided_at(Some(self.meta.first_rank));
+        let mut writer =
+            TableWriter::new(table_cache).divided_at(Some(self.meta.first_rank)).covering(self.cover());
         self.walk(|_, rows| rows?.into_iter().try_for_each(|row| writer.push(row).ok()))?;
         let tables = writer.finish().ok()?;
         let sum = |field: fn(&TableMeta) -> u64| tables.iter().map(|table| field(&table.meta)).sum::<u64>();

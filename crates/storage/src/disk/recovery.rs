@@ -11,15 +11,15 @@ use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{DiskId, EpochNumber, ShardId};
 
-use super::backlog;
 use super::entry::{Arena, Head, StoredEntry};
 use super::log::manifest_file::Abridged;
 use super::log::reading::{Reader, Segment, SegmentEnd};
-use super::log::record::{self, Record, unreadable};
+use super::log::record::{self, Manifest, Record, unreadable};
+use super::reclaim::Labels;
 use super::replay::{Forks, Replay};
 use super::replica::{Replica, Stamp};
 use super::split::first_ranks;
-use super::table::TableCache;
+use super::table::{TableCache, TableMeta};
 use super::validate;
 use super::volume::Kind;
 use crate::mark::Reach;
@@ -73,8 +73,17 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     for &number in segments.iter().filter(|&number| end.as_ref().is_none_or(|(first, _)| number >= first)) {
         replay.add(number, reader.read(number)?)?;
     }
+    damaged |= synced > replay.reach.syncs || (end.is_none() && !volume.list(Kind::Table)?.is_empty());
+    let may_lack_manifests = damaged || replay.is_in_doubt();
+    let labels =
+        may_lack_manifests.then(|| Labels::read(table_cache, named_tables(&replay.manifests))).transpose()?;
+    if let Some(later) =
+        labels.iter().filter_map(Labels::sharding).find(|it| it.count() > replay.sharding.count())
+    {
+        replay.take_up(later);
+    }
     let Replay { disk, sharding, manifests, mut fragments, forks, reach, has_gaps, abridged, .. } = replay;
-    damaged |= has_gaps || synced > reach.syncs || (end.is_none() && !volume.list(Kind::Table)?.is_empty());
+    damaged |= has_gaps;
     let mut tables = BTreeMap::new();
     let replica = |(shard, manifest)| (shard, Replica::from_manifest(table_cache, manifest, &mut tables));
     let mut replicas = BTreeMap::from_iter(manifests.into_iter().map(replica));
@@ -107,6 +116,13 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
         }
     }
     share_fragments(&mut fragments, &halves, sharding);
+    if damaged {
+        // A crash may have come between a table and its manifest, which matters now if the log has lost those entries.
+        let named = || tables.iter().map(|(number, table)| (*number, table.meta)).collect();
+        let labels = labels.map_or_else(|| Labels::read(table_cache, named()), Ok)?;
+        let replaced = labels.give_back(&mut replicas, &mut tables, sharding, may_lack_manifests);
+        contents.to_repeat.retain(|(shard, _)| !replaced.contains(shard));
+    }
     // One that wasn't read may have failed under the last process.
     let newest_unread = segments.into_iter().rfind(|number| *number < reader.oldest_read);
     Ok(Recovered {
@@ -127,6 +143,12 @@ pub fn recover(table_cache: &Arc<TableCache>) -> io::Result<Recovered> {
     })
 }
 
+fn named_tables(manifests: &BTreeMap<ShardId, Manifest>) -> BTreeMap<u64, TableMeta> {
+    let tables =
+        manifests.values().flat_map(|it| it.runs.iter().flat_map(|run| &run.tables).chain(&it.spills));
+    tables.map(|meta| (meta.number, *meta)).collect()
+}
+
 /// Each shard's descendants, with the last epoch that each is known to share with it.
 type Halves = BTreeMap<ShardId, Vec<(ShardId, EpochNumber)>>;
 
@@ -137,12 +159,6 @@ fn share_fragments(fragments: &mut Fragments, halves: &Halves, sharding: Shardin
             fragments.add(half, previous, entry.within(&first_ranks(sharding, half)));
         }
     }
-}
-
-/// The index of the last entry that the log doesn't have to supply.
-fn last_not_recent(replica: &Replica) -> u64 {
-    let spilled = replica.backlog.spills.last().map_or(0, |spill| backlog::last_index(spill));
-    spilled.max(replica.state.log.base.index)
 }
 
 /// One shard's recent entries, as far as they have been found.
@@ -182,7 +198,7 @@ impl Contents {
             .map(|(&shard, replica)| Wanted {
                 shard,
                 log: replica.state.log.clone(),
-                first_index: last_not_recent(replica) + 1,
+                first_index: replica.last_not_recent() + 1,
                 entries: Vec::new(),
                 found_in: Vec::new(),
                 oldest: None,
@@ -326,7 +342,7 @@ fn fill(replica: &mut Replica, wanted: Wanted, fragments: &mut Fragments) -> boo
         let previous = log.position_at(stored.head().position.index - 1).expect("the log names it");
         fragments.add(shard, previous, stored.entry());
     };
-    let mut last = last_not_recent(replica);
+    let mut last = replica.last_not_recent();
     let covered = replica.tree.flushed.saturating_sub(last) as usize;
     let mut whole = true;
     if !replica.treeless && (0..covered).any(|place| entries.get(place).is_none_or(Option::is_none)) {

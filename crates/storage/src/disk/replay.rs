@@ -93,6 +93,11 @@ impl Replay {
         Ok(())
     }
 
+    /// Whether a gap may have hidden manifests.
+    pub fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
     fn knows_sharding(&self) -> bool {
         self.doubt.as_ref().is_none_or(|doubt| doubt.knows_sharding)
     }
@@ -146,7 +151,7 @@ impl Replay {
     }
 
     /// The first sharding that is shown past a gap. If the gap hid a split, the manifests are split as it split them.
-    fn take_up(&mut self, later: Sharding) {
+    pub fn take_up(&mut self, later: Sharding) {
         let before = later.with_count(self.sharding.count());
         let has_split = |shard: &ShardId, manifest: &mut Manifest| {
             manifest.state != rules::UNKNOWN

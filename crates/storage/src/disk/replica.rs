@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use ebb_protocol::log::{Checksum, Position};
+use ebb_protocol::log::{Checksum, EntryId, Position};
 use ebb_protocol::store::{ReplicaState, SyncId};
 
 use super::backlog::{self, Backlog};
 use super::entry::StoredEntry;
 use super::log::record::Manifest;
-use super::table::{Table, TableCache, TableMeta, TablesByNumber};
+use super::table::{Table, TableCache, TablesByNumber};
 use super::tree::{Run, Tree};
 use crate::rules;
 
@@ -59,14 +59,9 @@ impl Replica {
         manifest: Manifest,
         found: &mut TablesByNumber,
     ) -> Self {
-        let mut tables = |metas: Vec<TableMeta>| {
-            metas.into_iter().map(|meta| Table::in_log(table_cache, meta, found)).collect()
-        };
-        let runs = manifest
-            .runs
-            .into_iter()
-            .filter_map(|run| Run::clipped(tables(run.tables), run.shadow, run.clip, run.last_entry))
-            .collect();
+        let runs = manifest.runs.into_iter().filter_map(|run| Run::in_log(table_cache, run, found)).collect();
+        let spills =
+            manifest.spills.into_iter().map(|meta| Table::in_log(table_cache, meta, found)).collect();
         let mut replica = Self {
             treeless: manifest.state.log_only,
             state: manifest.state,
@@ -74,7 +69,7 @@ impl Replica {
                 clock: manifest.clock,
                 ..Tree::new(runs, manifest.flushed).with_checksum(manifest.checksum)
             },
-            backlog: Backlog::new(tables(manifest.spills)),
+            backlog: Backlog::new(spills),
             ..Self::default()
         };
         replica.logged_tables = replica.tables().cloned().collect();
@@ -109,6 +104,24 @@ impl Replica {
     /// Those with entries that no other file has.
     pub fn unflushed_spills(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.backlog.spills.iter().filter(|spill| backlog::last_index(spill) > self.tree.flushed)
+    }
+
+    /// The index of the last entry that the process's log doesn't have to supply.
+    pub fn last_not_recent(&self) -> u64 {
+        let spilled = self.backlog.spills.last().map_or(0, |spill| backlog::last_index(spill));
+        spilled.max(self.state.log.base.index)
+    }
+
+    /// The last entry in its runs, unless it has no tree.
+    pub fn flushed_entry(&self) -> Option<EntryId> {
+        let position = self.state.log.position_at(self.tree.flushed).filter(|_| !self.treeless)?;
+        Some(EntryId { position, checksum: self.tree.flushed_checksum })
+    }
+
+    /// Whether its next entry in memory shows that its log has another entry at that position.
+    pub fn contradicts(&self, EntryId { position, checksum }: EntryId) -> bool {
+        let mut next = self.backlog.recent(position.index, position.index + 1);
+        next.any(|next| next.entry().previous().contradicts(checksum))
     }
 
     /// For a start that finds the next entry missing.

@@ -24,7 +24,7 @@ use super::log::record::{Manifest, Record};
 use super::replica::Replica;
 use super::shadow::Shadow;
 use super::table::{Table, TableMeta};
-use super::tree::{Run, Tree};
+use super::tree::{Run, RunMeta, Tree};
 use super::{DiskStore, push_local};
 
 /// A replica is flushed before it gets more new shards than this at once.
@@ -75,20 +75,20 @@ fn tables_within<T: Clone>(
 impl Manifest {
     /// What a split logs for the side with the ranks `own`, of a shard whose ranks ended at `old_end`.
     pub fn within(&self, own: &Range<u64>, old_end: u64) -> Self {
+        Self { runs: self.runs.iter().filter_map(|run| run.within(own, old_end)).collect(), ..self.clone() }
+    }
+}
+
+impl RunMeta {
+    /// The same for one run, unless it has nothing there.
+    pub fn within(&self, own: &Range<u64>, old_end: u64) -> Option<Self> {
         let bytes =
             |tables: &[TableMeta]| tables.iter().map(|table| table.bytes).fold(0, u64::saturating_add);
-        let mut side = self.clone();
-        side.runs.retain_mut(|run| {
-            let end = run.clip.as_ref().map_or(old_end, |clip| clip.end);
-            let Some((tables, clip)) = tables_within(&run.tables, |it| it.first_rank, end, own) else {
-                return false;
-            };
-            let part = |whole| part_of(whole, bytes(&tables), bytes(&run.tables));
-            run.shadow = Shadow { rows: part(run.shadow.rows), bytes: part(run.shadow.bytes) };
-            (run.tables, run.clip) = (tables, clip);
-            true
-        });
-        side
+        let end = self.clip.as_ref().map_or(old_end, |clip| clip.end);
+        let (tables, clip) = tables_within(&self.tables, |it| it.first_rank, end, own)?;
+        let part = |whole| part_of(whole, bytes(&tables), bytes(&self.tables));
+        let shadow = Shadow { rows: part(self.shadow.rows), bytes: part(self.shadow.bytes) };
+        Some(Self { tables, shadow, clip, last_entry: self.last_entry })
     }
 }
 

@@ -1,12 +1,13 @@
 //! Immutable files of sorted rows, in `lsm-tree`'s table format. Each is opened when it is first read.
 //!
-//! A table has LZ4 blocks with a checksum each, a two-level index and Bloom filters, and then a [`footer`] and
+//! A table has LZ4 blocks with a checksum each, a two-level index and Bloom filters, and then a [`label`], a [`footer`] and
 //! [`parity`]. A key is stored after its 8-byte big-endian rank (slot, then hash), which is the order of `SCAN`. A value
 //! is stored after its header in postcard, unless that is the default. A *spill file* is a table of encoded entries,
 //! ranked by index.
 
 mod blocks;
 mod footer;
+pub mod label;
 mod meta;
 mod parity;
 mod repair;
@@ -21,6 +22,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
+use ebb_protocol::format::Features;
 use ebb_protocol::value::Value;
 use itertools::Itertools;
 use lsm_tree::table::block::decoder::ParsedItem;
@@ -64,10 +66,11 @@ pub struct TableCache {
     /// The files of open tables.
     files: Arc<DescriptorTable>,
     table_bytes: u64,
+    features: Features,
 }
 
 impl TableCache {
-    pub fn new(volume: Arc<Volume>, cache_bytes: u64, table_bytes: u64) -> Self {
+    pub fn new(volume: Arc<Volume>, cache_bytes: u64, table_bytes: u64, features: Features) -> Self {
         let blocks = Arc::new(lsm_tree::Cache::with_capacity_bytes(cache_bytes));
         Self {
             volume,
@@ -75,6 +78,7 @@ impl TableCache {
             open: open_tables::new(),
             files: Arc::new(DescriptorTable::new(open_tables::most())),
             table_bytes,
+            features,
         }
     }
 }
@@ -525,7 +529,7 @@ ebb_pins::pin! {
     "a footer, and the hash of a page's parity": {
         let mut file = tempfile::tempfile().unwrap();
         io::Write::write_all(&mut file, &[7; 4096]).unwrap();
-        let footer = footer::Tail::read(&file, 4096).unwrap().padded_footer(4000, 1);
+        let footer = footer::Tail::read(&file, 4096).unwrap().padded_footer(4000, &[], 1);
         let parity = xxhash_rust::xxh3::xxh3_64(&parity::encode(&file, |_| {}).unwrap().0);
         [&footer[..], &parity.to_be_bytes()].concat()
     };

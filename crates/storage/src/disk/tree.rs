@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::hashed;
-use ebb_protocol::log::Checksum;
+use ebb_protocol::log::{Checksum, EntryId};
 use ebb_protocol::store::{KeyPage, Place, RowPage};
 use ebb_protocol::value::Value;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use super::entry::StoredEntry;
 use super::garbage::Space;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::split::Clip;
-use super::table::{BadTable, Table, TableKey, TableMeta};
+use super::table::{BadTable, Table, TableCache, TableKey, TableMeta, TablesByNumber};
 use crate::memtable::{self, Memtable};
 use crate::row::{self, Row};
 
@@ -88,6 +88,17 @@ impl Run {
             merging: false,
             held: false,
         })
+    }
+
+    /// A run that a manifest names. `found` has the tables that other manifests have named.
+    pub fn in_log(table_cache: &Arc<TableCache>, run: RunMeta, found: &mut TablesByNumber) -> Option<Self> {
+        let tables = run.tables.into_iter().map(|meta| Table::in_log(table_cache, meta, found)).collect();
+        Self::clipped(tables, run.shadow, run.clip, run.last_entry)
+    }
+
+    /// The entries after and through which it has rows, if its tables say. This reads the disk.
+    pub fn bounds(&self) -> Option<(EntryId, EntryId)> {
+        self.tables[0].cover()?.bounds()
     }
 
     pub fn with_hold(self, held: bool) -> Self {
@@ -258,6 +269,12 @@ impl Tree {
         });
         [all.then_some(0..free), alike]
     }
+}
+
+/// The entry that a new run goes on from, over runs that are known to reach `flushed`. A flush of no rows leaves no table, so
+/// that is the entry which the newest run names, if it names one. This reads the disk.
+pub fn newest_entry(runs: &[Run], flushed: EntryId) -> EntryId {
+    runs.first().map_or(EntryId::default(), |newest| newest.bounds().map_or(flushed, |(_, through)| through))
 }
 
 pub fn newest_value<'a>(

@@ -3,7 +3,7 @@
 
 use std::io;
 
-use ebb_protocol::log::{Entry, Position};
+use ebb_protocol::log::{Entry, LogShape, Position};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::ReplicaState;
 
@@ -12,6 +12,7 @@ use super::copy::Offer;
 use super::log::record::Manifest;
 use super::shadow::Shadow;
 use super::table::TableMeta;
+use super::table::label::{Contents, Label};
 use super::tree::RunMeta;
 
 /// No count comes near this, and sums of counts below it don't overflow.
@@ -35,19 +36,36 @@ pub fn check_append(state: &ReplicaState, previous: Position, position: Position
 
 pub fn check_manifest(Manifest { state, flushed, runs, spills, .. }: &Manifest) -> io::Result<()> {
     let (base, last) = (state.log.base, state.log.last());
-    let mut steps = std::iter::once(&base).chain(&state.log.ends).zip(&state.log.ends);
     let last_index = |spill: &TableMeta| spill.first_rank.saturating_add(spill.rows - 1);
     let is_spill =
         |spill: &TableMeta| is_table(spill) && spill.rows > 0 && last_index(spill) <= state.committed;
-    let is_possible = steps
-        .all(|(earlier, later)| earlier.index < later.index && earlier.epoch <= later.epoch)
-        && last.index < LARGEST_COUNT
+    let is_possible = is_log(&state.log)
         && (base.index..=last.index).contains(&state.committed)
         && (state.log_only || (base.index..=state.committed).contains(flushed))
         && runs.iter().all(is_run)
         && spills.iter().all(is_spill)
         && spills.is_sorted_by_key(last_index);
     require(is_possible, "a shard's manifest")
+}
+
+pub fn check_label(Label { cover, meta }: &Label) -> io::Result<()> {
+    let has_contents = match &cover.contents {
+        Contents::Rows { after, through, .. } => {
+            after.position < through.position && through.position.index < LARGEST_COUNT
+        }
+        Contents::Entries(log) => {
+            let indexes = log.base.index.saturating_add(1)..=log.last().index;
+            let last = meta.first_rank.saturating_add(meta.rows.saturating_sub(1));
+            is_log(log) && meta.rows > 0 && indexes.contains(&meta.first_rank) && indexes.contains(&last)
+        }
+    };
+    require(has_contents && cover.sharding.is_sound() && is_table(meta), "a table's label")
+}
+
+fn is_log(log: &LogShape) -> bool {
+    let mut steps = std::iter::once(&log.base).chain(&log.ends).zip(&log.ends);
+    steps.all(|(earlier, later)| earlier.index < later.index && earlier.epoch <= later.epoch)
+        && log.last().index < LARGEST_COUNT
 }
 
 pub fn check_sharding(sharding: Sharding) -> io::Result<Sharding> {
@@ -73,7 +91,7 @@ fn is_table(table: &TableMeta) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use ebb_protocol::log::{Effect, Entry, LogShape};
+    use ebb_protocol::log::{Effect, Entry};
 
     use super::*;
 

@@ -3,6 +3,7 @@
 use std::fs;
 
 use ebb_protocol::ShardId;
+use ebb_protocol::format::Features;
 use ebb_protocol::recovery::SET_ASIDE;
 use ebb_protocol::store::Store;
 use ebb_storage::{Limits, Options, read_folder};
@@ -53,9 +54,12 @@ fn exported(home: &Home) -> (usize, bool) {
 
 #[test]
 fn a_table_is_read_though_every_copy_of_its_manifest_is_lost() {
-    for (first_bad_frame, holds_log) in [(0, false), (0, true), (2, false)] {
+    let cases = |features: Features| [(0, false), (0, true), (2, false)].map(|case| (case, features.clone()));
+    for ((first_bad_frame, holds_log), features) in
+        [Features::unfinalized(), Features::default()].map(cases).concat()
+    {
         let home = Home::new();
-        let mut running = home.open(Limits::default());
+        let mut running = Running::open(Options { features, ..home.options() }, Limits::default()).unwrap();
         running.store.hold_log(SHARD, holds_log);
         running.write(SHARD, 1..=10);
         running.write(SHARD, 11..=600);

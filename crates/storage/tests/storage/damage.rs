@@ -5,9 +5,10 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use ebb_protocol::DiskId;
+use ebb_protocol::format::Features;
 use ebb_protocol::recovery::SET_ASIDE;
 use ebb_protocol::store::Store;
-use ebb_storage::{DiskStore, Limits, Unlimited};
+use ebb_storage::{DiskStore, Limits, Options, Unlimited};
 
 use crate::support::{
     EXCLUSION, Home, Image, Running, SHARD, TINY, at, flip_bit, flip_two_bits, frames_in, layout, numbered,
@@ -210,7 +211,11 @@ fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
 #[test]
 fn a_start_on_a_damaged_log_deletes_no_table_and_writes_over_no_frame() {
     let home = Home::new();
-    drop(flush_one_table(&home, Limits::default()));
+    // A table with a label would be given back to its shard.
+    drop(flush_one_table_with(
+        Options { features: Features::unfinalized(), ..home.options() },
+        Limits::default(),
+    ));
     let (log, table) = (home.files("log").remove(0), home.files("table").remove(0));
     let mirror = log.with_extension("mirror");
     home.lose_manifest_files();
@@ -233,7 +238,11 @@ fn a_start_on_a_damaged_log_deletes_no_table_and_writes_over_no_frame() {
 
 /// Leaves entries 1 to 60 in one table and nowhere else.
 fn flush_one_table(home: &Home, limits: Limits) -> Running {
-    let mut running = home.open(Limits { window_bytes: 24 << 10, ..limits });
+    flush_one_table_with(home.options(), limits)
+}
+
+fn flush_one_table_with(options: Options, limits: Limits) -> Running {
+    let mut running = Running::open(options, Limits { window_bytes: 24 << 10, ..limits }).unwrap();
     running.store.hold_log(SHARD, false);
     running.store.append(SHARD, &(1..=60).map(numbered).collect::<Vec<_>>());
     running.store.commit(SHARD, 60);

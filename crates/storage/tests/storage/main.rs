@@ -10,6 +10,7 @@ mod expiry;
 mod failing_disk;
 mod gaps;
 mod holes;
+mod labels;
 mod mirrors;
 mod parity;
 mod pending_reads;

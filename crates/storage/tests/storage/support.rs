@@ -108,6 +108,7 @@ pub fn options(home: &Path) -> Options {
         cluster: ClusterId(1),
         member: MemberId(2),
         boot: BootId(rand::random()),
+        features: Default::default(),
         cache_bytes: 1 << 20,
         wake: Arc::new(|| {}),
     }

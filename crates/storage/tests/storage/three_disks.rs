@@ -8,7 +8,7 @@
 //! - A recovery gets as far as the first entry that is sound on no disk, and serves every key up to there.
 //! - A bad sector in every table costs nothing.
 //! - If all three copies of a manifest or a split are damaged, a store still serves no wrong value, and a recovery
-//!   gets as far as the first entry that is sound in no log.
+//!   gets as far as the first entry that is sound in no log and no table.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -36,25 +36,27 @@ const MOST_SHARDS: usize = 8;
 
 #[test]
 fn every_entry_that_is_sound_on_any_disk_is_recovered() {
-    let seeds = std::env::var("EBB_STORAGE_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
-    holds(0..seeds, false);
+    holds(0..seeds_or(60), false);
 }
 
 /// See journal/bugs/lost-split-frame-costs-keys.md.
 #[test]
-#[ignore = "an open bug: README.md"]
 fn every_sound_entry_is_recovered_with_no_manifest_file() {
-    holds(950..1000, true);
+    holds(950..950 + seeds_or(50), true);
 }
 
-fn holds(seeds: Range<u64>, needs_no_manifests: bool) {
+fn seeds_or(usual: u64) -> u64 {
+    std::env::var("EBB_STORAGE_SEEDS").map_or(usual, |seeds| seeds.parse().unwrap())
+}
+
+fn holds(seeds: Range<u64>, always_loses_manifests: bool) {
     let failures =
-        seeds.filter_map(|seed| Some(format!("seed {seed}: {}", run(seed, needs_no_manifests).err()?)));
+        seeds.filter_map(|seed| Some(format!("seed {seed}: {}", run(seed, always_loses_manifests).err()?)));
     let failures = Vec::from_iter(failures);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-fn run(seed: u64, needs_no_manifests: bool) -> Result<(), String> {
+fn run(seed: u64, always_loses_manifests: bool) -> Result<(), String> {
     let random = &mut StdRng::seed_from_u64(seed);
     let segment_bytes = *[8 << 10, 32 << 10, 1 << 20].choose(random).unwrap();
     let limits = Limits { segment_bytes, window_bytes: 8 << 20, ..TINY };
@@ -88,7 +90,7 @@ fn run(seed: u64, needs_no_manifests: bool) -> Result<(), String> {
         }
     }
     let frames = Vec::from_iter(homes.iter().flat_map(logged_frames));
-    let loses_manifests = is_damaged && random.random_ratio(1, 4);
+    let loses_manifests = is_damaged && (random.random_ratio(1, 4) || always_loses_manifests);
     for home in homes.iter().filter(|_| is_damaged) {
         damage(home, cuts_power, random);
         if loses_manifests {
@@ -110,8 +112,7 @@ fn run(seed: u64, needs_no_manifests: bool) -> Result<(), String> {
             homes.each_ref().map(|home| open_and_repair(home, limits, start == 1 && !tables.is_empty()));
         let checked = history.check_witnesses(&stores, disks, is_damaged);
         let checked = checked.and_then(|()| match loses_manifests {
-            true if needs_no_manifests => history.check_recovery(&mut stores, &sound, Due::Flushed),
-            true => history.check_recovery(&mut stores, &sound, Due::Logged).and_then(|()| {
+            true => history.check_recovery(&mut stores, &sound, Due::Flushed).and_then(|()| {
                 stores.iter_mut().try_for_each(|running| history.check_alone(&mut running.store))
             }),
             false if start == 1 => history.check_recovery(&mut stores, &sound, Due::Flushed),
@@ -204,9 +205,7 @@ impl Shard {
 /// What a recovery must give. Each includes those before it.
 #[derive(Clone, Copy, PartialEq)]
 enum Due {
-    /// The entries that are sound in some log.
-    Logged,
-    /// Those in tables.
+    /// The entries that are sound in some log or table.
     Flushed,
     /// Their keys.
     Served,
@@ -329,12 +328,7 @@ impl History {
                 |forms: &&Vec<Entry>| forms.iter().any(|it| memmem::find(sound, it.encoded()).is_some());
             let copies =
                 surveys.each_ref().map(|survey| survey.copy_of(id, self.sharding).unwrap_or_default());
-            let is_held = |index: &usize| {
-                owed != Due::Logged
-                    || copies.iter().any(|it| it.full && it.log.contains(shard.position(*index)))
-            };
-            let held = (1..=shard.flushed).rfind(is_held).unwrap_or(0);
-            let due = held + shard.entries[held..].iter().take_while(is_sound).count();
+            let due = shard.flushed + shard.entries[shard.flushed..].iter().take_while(is_sound).count();
             let best = best_copy(&Vec::from_iter((0..).map(MemberId).zip(&copies)));
             if best.log.last() < shard.position(due) {
                 let reached = best.log.last().index;

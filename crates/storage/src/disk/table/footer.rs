@@ -52,11 +52,12 @@ impl Tail {
         is_sound.then_some(()).ok_or_else(|| io::Error::other("its table of contents fails its checksum"))
     }
 
-    /// Zeros and the footer, which make whole pages of the `file_bytes` that `lsm-tree` has written.
-    pub fn padded_footer(&self, file_bytes: u64, hash: u128) -> Vec<u8> {
-        let unpadded = file_bytes as usize + FOOTER_BYTES;
+    /// Zeros, the label and the footer, which make whole pages of the `file_bytes` that `lsm-tree` has written.
+    pub fn padded_footer(&self, file_bytes: u64, label: &[u8], hash: u128) -> Vec<u8> {
+        let unpadded = file_bytes as usize + label.len() + FOOTER_BYTES;
         [
             &vec![0; unpadded.next_multiple_of(BLOCK_BYTES) - unpadded],
+            label,
             &VERSION[..],
             &hash.to_le_bytes(),
             self.last(TRAILER_BYTES),

@@ -2,7 +2,7 @@
 //!
 //! | Part | Bytes |
 //! |---|---|
-//! | The body: rows, index, filter and contents, then zeros, then the footer | Whole pages of 4 KiB |
+//! | The body: rows, index, filter and contents, then zeros, the label and the footer | Whole pages of 4 KiB |
 //! | For each stripe, the XOR of its pages | A page each |
 //! | For each page of the body, its XXH3 | 8 each |
 //! | The footer again | [`FOOTER_BYTES`] |
@@ -56,6 +56,15 @@ fn offset_of(page: usize) -> u64 {
     (page * PAGE_BYTES) as u64
 }
 
+pub fn sum_of(page: &[u8]) -> [u8; SUM_BYTES] {
+    xxh3_64(page).to_le_bytes()
+}
+
+/// Where the body's last page is, and where its sum is, if a table with parity can be this long.
+pub fn last_page(file_bytes: u64) -> Option<(u64, u64)> {
+    Some((offset_of(Layout::of_file(file_bytes)?.pages - 1), file_bytes - (SUM_BYTES + FOOTER_BYTES) as u64))
+}
+
 fn xor(target: &mut [u8], other: &[u8]) {
     target.iter_mut().zip(other).for_each(|(byte, other)| *byte ^= other);
 }
@@ -82,7 +91,7 @@ impl Encoder {
     fn add(&mut self, page: &[u8]) {
         let number = self.sums.len() / SUM_BYTES;
         xor(&mut self.parity[number % self.layout.stripes() * PAGE_BYTES..], page);
-        self.sums.extend(xxh3_64(page).to_le_bytes());
+        self.sums.extend(sum_of(page));
         self.hasher.update(page);
         if number + 1 == self.layout.pages {
             self.sums.extend(&page[page.len().saturating_sub(FOOTER_BYTES)..]);
@@ -107,11 +116,20 @@ pub fn encode(body: &File, mut see: impl FnMut(&[u8])) -> io::Result<(Vec<u8>, u
     Ok(encoder.finish())
 }
 
-/// What can be put right in the file, each patch confirmed by a checksum. The parity is patched only once the body is sound.
-pub fn patches(file: &File, meta: &TableMeta) -> Vec<Patch> {
-    let Some(layout) = Layout::of_file(meta.bytes) else { return Vec::new() };
+/// What follows a file's body, as it is stored and as it is computed from the body that was read.
+struct Reading {
+    layout: Layout,
+    stored: Vec<u8>,
+    computed: Vec<u8>,
+    /// Of that body and the computed part.
+    checksum: u128,
+    unreadable: Vec<usize>,
+}
+
+fn read(file: &File, file_bytes: u64) -> Option<Reading> {
+    let layout = Layout::of_file(file_bytes)?;
     let (mut encoder, mut stored, mut unreadable) = (Encoder::new(layout), Vec::new(), Vec::new());
-    let all_pages = (meta.bytes as usize).div_ceil(PAGE_BYTES);
+    let all_pages = (file_bytes as usize).div_ceil(PAGE_BYTES);
     for first in (0..all_pages).step_by(PAGES_IN_A_READ) {
         let pages = first..all_pages.min(first + PAGES_IN_A_READ);
         for (number, page) in pages.clone().zip(read_pages(file, pages, &mut unreadable).chunks(PAGE_BYTES)) {
@@ -119,11 +137,29 @@ pub fn patches(file: &File, meta: &TableMeta) -> Vec<Patch> {
         }
         // A drive may take seconds over each.
         if unreadable.len() > layout.stripes() + PAGES_IN_A_READ {
-            return Vec::new();
+            return None;
         }
     }
     let (computed, checksum) = encoder.finish();
     stored.truncate(computed.len());
+    Some(Reading { layout, stored, computed, checksum, unreadable })
+}
+
+/// The checksum that the file was written with, if the parity or the pages' sums agree with its body. With it comes
+/// whether the rest is sound too.
+pub fn lost_checksum(file: &File, file_bytes: u64) -> Option<(u128, bool)> {
+    let Reading { layout, stored, computed, checksum, unreadable } = read(file, file_bytes)?;
+    let (parity, sums) = (layout.stripes() * PAGE_BYTES, layout.pages * SUM_BYTES);
+    let agrees = |part: std::ops::Range<usize>| stored[part.clone()] == computed[part];
+    (agrees(0..parity) || agrees(parity..parity + sums))
+        .then(|| (checksum, stored == computed && unreadable.is_empty()))
+}
+
+/// What can be put right in the file, each patch confirmed by a checksum. The parity is patched only once the body is sound.
+pub fn patches(file: &File, meta: &TableMeta) -> Vec<Patch> {
+    let Some(Reading { layout, stored, computed, checksum, unreadable }) = read(file, meta.bytes) else {
+        return Vec::new();
+    };
     if checksum != meta.checksum {
         return rebuild_pages(file, layout, &stored, computed);
     }

@@ -3,9 +3,15 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
 
-use super::{Table, parity};
-use crate::disk::direct;
+use super::footer::Tail;
+use super::label::Label;
+use super::{Table, TableCache, TableMeta, parity};
+use crate::disk::block::invalid;
+use crate::disk::direct::{self, open_for_small_reads};
+use crate::disk::volume::Kind;
 
 impl Table {
     /// Repairs all that the parity allows, which may be nothing. An error means that a repair couldn't be written.
@@ -21,6 +27,54 @@ impl Table {
             self.close();
             self.table_cache.volume.sync_folder()
         })
+    }
+
+    /// The label of a table that has this manifest, or none. Only one that has none is repaired for it.
+    pub fn label_of(
+        table_cache: &Arc<TableCache>,
+        number: u64,
+        named: Option<&TableMeta>,
+    ) -> io::Result<Option<Label>> {
+        let read = || {
+            let file = open_for_small_reads(&table_cache.volume.path(Kind::Table, number))?;
+            Label::read(&file, named.map_or(file.metadata()?.len(), |meta| meta.bytes))
+        };
+        read().or_else(|error| match named {
+            Some(_) => Err(error),
+            None => {
+                Self::identify(table_cache, TableMeta { number, ..TableMeta::default() }).and_then(|_| read())
+            }
+        })
+    }
+
+    /// Adds the length and checksums of a file whose manifest is lost. A damaged one is replaced by a repaired copy, since
+    /// it may be a link to a folder that must not change.
+    pub fn identify(table_cache: &Arc<TableCache>, meta: TableMeta) -> io::Result<TableMeta> {
+        let path = table_cache.volume.path(Kind::Table, meta.number);
+        let meta = TableMeta { bytes: fs::metadata(&path)?.len(), checksum: 0, ..meta };
+        let measure =
+            |path: &Path| direct::open_past_cache(path).map(|file| parity::lost_checksum(&file, meta.bytes));
+        let identified = |checksum, path: &Path| {
+            let tail_checksum = Tail::read(&File::open(path)?, meta.bytes)?.checksum();
+            io::Result::Ok(TableMeta { checksum, tail_checksum, ..meta })
+        };
+        if let Some((checksum, true)) = measure(&path)? {
+            return identified(checksum, &path);
+        }
+        let mut copy = Self::in_log(table_cache, meta, &mut Default::default()).readable_part()?;
+        let repaired = copy.path();
+        File::options().write(true).open(&repaired)?.set_len(meta.bytes)?;
+        copy.repair_in_place()?;
+        (copy.meta.checksum, _) =
+            measure(&repaired)?.ok_or_else(|| invalid("it is damaged beyond its parity"))?;
+        copy.repair_in_place()?;
+        let found = identified(copy.meta.checksum, &repaired)?;
+        copy.meta.tail_checksum = found.tail_checksum;
+        // Equal errors in a page and in its parity cancel out.
+        copy.verify_blocks().map_err(|bad| invalid(bad.cause))?;
+        File::open(&repaired)?.sync_all()?;
+        fs::rename(&repaired, &path)?;
+        table_cache.volume.sync_folder().map(|()| found)
     }
 
     /// The first round repairs the body, the second the parity, and the last must find nothing to do.

@@ -5,10 +5,12 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use ebb_protocol::format::Feature;
 use lsm_tree::{CompressionType, InternalValue};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::footer::Tail;
+use super::label::{Cover, Label};
 use super::meta::TableMeta;
 use super::{BLOCK_BYTES, LARGE_VALUE_BYTES, RANK_BYTES, Table, TableCache, parity, to_io, to_item};
 use crate::disk::expiry::Sampler;
@@ -25,6 +27,9 @@ pub struct TableWriter {
     current: Option<Unfinished>,
     boundary: Option<u64>,
     has_filled_a_table: bool,
+    cover: Option<Cover>,
+    /// Where the ranks of the last finished table end.
+    covered: Option<u64>,
 }
 
 struct Unfinished {
@@ -47,6 +52,8 @@ impl TableWriter {
             current: None,
             boundary: None,
             has_filled_a_table: false,
+            cover: None,
+            covered: None,
         }
     }
 
@@ -55,17 +62,22 @@ impl TableWriter {
         Self { boundary, ..self }
     }
 
+    /// What all its tables cover together. Those that are finished from now on say which part is theirs.
+    pub fn covering(self, cover: Option<Cover>) -> Self {
+        Self { cover, ..self }
+    }
+
     pub fn push(&mut self, row: Row) -> io::Result<()> {
         let is_full = |open: &Unfinished| {
             open.table.meta.bytes >= self.table_cache.table_bytes || open.index_bytes >= MAX_INDEX_BYTES
         };
         if self.current.as_ref().is_some_and(|open| is_full(open) && open.last_rank != row.rank) {
             self.has_filled_a_table = true;
-            self.finish_table()?;
+            self.finish_table(Some(row.rank))?;
         }
         let crossed = self.boundary.take_if(|boundary| row.rank >= *boundary);
         if crossed.is_some() {
-            self.finish_table()?;
+            self.finish_table(crossed)?;
         }
         if row.value.as_ref().is_some_and(|value| value.size() >= LARGE_VALUE_BYTES) {
             self.current = self.current.take().map(Unfinished::end_block).transpose()?;
@@ -97,16 +109,18 @@ impl TableWriter {
 
     /// If there are any tables, they and the whole folder have been synced.
     pub fn finish(mut self) -> io::Result<Vec<Arc<Table>>> {
-        self.finish_table()?;
+        self.finish_table(None)?;
         Ok(self.finished)
     }
 
-    fn finish_table(&mut self) -> io::Result<()> {
+    /// `next_rank` is where the next table begins.
+    fn finish_table(&mut self, next_rank: Option<u64>) -> io::Result<()> {
         if let Some(open) = self.current.take() {
             let Unfinished { writer, file, mut table, deadlines, .. } = open.end_block()?;
             table.meta.deadlines = deadlines.finish();
             let (_, written) = writer.finish().map_err(to_io)?.expect("a table is started for a row");
-            let found = add_parity(&file, written.into_u128(), &mut table.meta)?;
+            let label = self.label(table.meta, next_rank).map(|label| label.encode()).unwrap_or_default();
+            let found = add_parity(&file, &label, written.into_u128(), &mut table.meta)?;
             table.is_outdated = false.into();
             // Either the file is damaged already, and no scrub would ever notice, or the writer's checksum is
             // wrong: after a short write it has taken in some bytes twice. The blocks' checksums tell which.
@@ -117,12 +131,19 @@ impl TableWriter {
         }
         Ok(())
     }
+
+    fn label(&mut self, meta: TableMeta, next_rank: Option<u64>) -> Option<Label> {
+        let start = std::mem::replace(&mut self.covered, next_rank);
+        let all = self.cover.clone().filter(|_| self.table_cache.features.has(Feature::TablesNameEntries))?;
+        let ranks = start.unwrap_or(all.ranks.start)..next_rank.unwrap_or(all.ranks.end);
+        Some(Label { cover: Cover { ranks, ..all }, meta: TableMeta { number: 0, bytes: 0, ..meta } })
+    }
 }
 
 /// Finishes and syncs what `lsm-tree` has written. Returns the checksum of that part, as the parity was computed from it.
-fn add_parity(file: &File, hash: u128, meta: &mut TableMeta) -> io::Result<u128> {
+fn add_parity(file: &File, label: &[u8], hash: u128, meta: &mut TableMeta) -> io::Result<u128> {
     let written = file.metadata()?.len();
-    let footer = Tail::read(file, written)?.padded_footer(written, hash);
+    let footer = Tail::read(file, written)?.padded_footer(written, label, hash);
     file.write_all_at(&footer, written)?;
     let (mut hasher, mut unhashed) = (Xxh3Default::new(), written as usize);
     let (parity, checksum) = parity::encode(file, |piece| {
