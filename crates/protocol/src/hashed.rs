@@ -5,7 +5,7 @@
 //! the process, and the next one reads the log again.
 
 use bytes::Bytes;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::value::Value;
 
@@ -14,10 +14,10 @@ pub fn check(is_unchanged: bool) {
     assert!(is_unchanged, "data has changed in memory since its last checksum; test this machine's memory");
 }
 
-/// `value` is `None` for a deletion.
-pub fn hash_row(seed: u64, key: &[u8], value: Option<&Value>) -> u64 {
+/// `number` is whatever else belongs to the row, such as its rank. `value` is `None` for a deletion.
+pub fn hash_row(number: u64, key: &[u8], value: Option<&Value>) -> u64 {
     let of_value = |value: &Value| xxh3_64(&value.bytes) ^ value.header.deadline.map_or(0, |it| it.get());
-    xxh3_64_with_seed(key, seed.wrapping_add(value.map_or(0, of_value)))
+    xxh3_64(key) ^ number ^ value.map_or(0, of_value).rotate_left(32)
 }
 
 /// Bytes that are checked each time that they are taken.
