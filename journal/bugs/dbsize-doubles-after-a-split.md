@@ -22,3 +22,6 @@ overwrites of the shard's own keys.
 `rows_of_a_sibling_that_a_shared_spill_file_brings_are_never_seen`, and `regressions/wrong/dbsize_doubles_after_a_split.py`. All fail without the fix.
 
 **Settled.** Only tables from before this fix have such rows, and a merge drops them. It stays as part of the estimate until then.
+
+**Later.** A run whose first or last rank is outside its shard is now clipped and trimmed, as after a split (`disk/bounds.rs`). A store that has split opens each run's last table at a start to see that.
+`a_table_with_rows_of_other_shards_is_trimmed_though_no_split_has_clipped_it` counted 1,000 keys for 500 without it.

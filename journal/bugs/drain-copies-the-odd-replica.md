@@ -20,10 +20,11 @@ Another source is now taken if the replaced one is sidelined, fails, or is measu
 **Later.** In those cases a right copy could still be destroyed, and if both were, nothing showed it. So a shard with twins is now compared as soon as it has three live copies. Until then its leavers pass no proof,
 and a planned move copies only from the replica that it replaces, if that is fit to send. Each repair then costs a reading of all three replicas, for which a removal waits. That wasn't timed on large shards.
 
-**What is left.** If both right replicas fail before that comparison ends, all three copies come from the odd one, and agree. So they can if both are moved at once while too slow to send.
+**A survivor judges itself.** If both right replicas fail before that comparison ends, all three copies come from the odd one, and agree. So they can if both are moved at once while too slow to send.
 With both away, the survivor's files pass every check whether its rows are right or wrong. Refusing to copy it would leave every shard that loses two replicas at one copy.
 If the two return, they could be caught up and compared before they free their copies. That needs the log of their whole absence, which is given up once the shard is whole, and it wasn't built.
-`a_wrong_replica_is_noticed_though_both_others_fail_before_any_comparison` is expected to fail.
+Instead, [rows are hashed in memory](../rows-in-memory.md), so a member ends before it serves or copies one that has changed there.
+`a_wrong_replica_is_noticed_though_both_others_fail_before_any_comparison` had planted a row beneath all checks, and now flips a bit. A row that a bug makes wrong can still spread in this way.
 
 **Cost.** A lone leaver sends all of its own data. A shard with no replica beyond doubt refuses requests until a person chooses. The origins and the members' part begin at `--finalize`.
 

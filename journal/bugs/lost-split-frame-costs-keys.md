@@ -30,7 +30,6 @@ That command now reads such tables, for the keys of which the folder has no othe
 
 `every_entry_that_is_sound_on_any_disk_is_recovered` now demands every entry that is sound in some log, with no manifest file too. That held on 1,200 seeds in which every damaged run lost those files.
 
-**Still open.** `ebb recover` doesn't use such a table. Only the manifest says which entries a table covers. The same file is left by the shard's last flush, and by a flush of a copy that was discarded or passed over
-just before the crash. Using it as the first would, in the second case, serve overwritten or deleted values as current. So the shard waits for a person, and the table is kept.
-A table could carry its own manifest, as a fourth copy. We didn't build that: it changes the format of files that members also copy to each other and mend from.
-`every_sound_entry_is_recovered_with_no_manifest_file` runs those seeds, and is expected to fail.
+**A fourth look.** `ebb recover` didn't use such a table. Only the manifest said which entries a table covers. The same file is left by the shard's last flush, and by a flush of a copy that was discarded or passed over
+just before the crash. Using it as the first would, in the second case, serve overwritten or deleted values as current.
+From format 3, [a table names its entries](../tables-that-name-their-entries.md), which tells the two apart. `every_sound_entry_is_recovered_with_no_manifest_file` runs those seeds, and passes.
