@@ -67,6 +67,18 @@ and after a `WATCH` that had reached none.
 | Also need two of the holders of each recent ranking | On paper. Switching two retired hosts off would cost a minute of errors |
 | **Also need one of them, for a minute** | Kept. The ranking drops dead holders within seconds, and their replacements would truly answer that they know nothing |
 
+That rule also hit holders that had left in good order. After a shrink from nine members to three, with the freed hosts retired and switched off, each new connection's first transaction got `UNCERTAIN` for 52 s,
+where 0.5.0 gave no error (`freed_hosts_stop_transactions`). It takes all three holders, which such a shrink frees for about three addresses in ten, and a retirement of three hosts at once for all.
+
+| Option | Verdict |
+| --- | --- |
+| Forget a ranking whose gateways were alive when they left it | On paper. They may die before they have passed their notes on |
+| Have `ebb wait --hosts` wait out the minute | On paper. Every retirement would pay for it |
+| Each gateway asks those that left | On paper. It needs a new letter, so it would wait for a finalize |
+| **A gateway that has left says when most of the next holders have each of its notes** | Kept. It sends a `Keep` with no notes, which 0.5.0 never sends and takes for nothing. Two of three such holders end a ranking, since any note had two |
+
+The word counts only for the rankings that were replaced before it came, so it is repeated four times a second for 5 s. It goes to the gateways of recent rankings and to the endpoint. Any other gateway still refuses for the minute.
+
 The third holder is now in a third zone, so that two lost zones leave one. A gateway that has had no map knows no holders, and counts that as silence. Quorums are waited for up to 1.4 s, so that a busy machine isn't refused at 0.5 s.
 With a client's gateway and standby frozen for good, 20 of 20 first transactions ran once the maps had dropped them.
 

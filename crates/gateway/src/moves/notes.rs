@@ -27,7 +27,7 @@ use self::closed::{ClosedWatches, LeftKeys};
 use self::holders::{Quorum, Rankings};
 pub(super) use self::inquiry::Findings;
 pub use self::inquiry::Inquired;
-use self::spreading::Unspread;
+use self::spreading::Spreading;
 use super::letter::Caller;
 use super::watches::{REMEMBERED_FOR, WatchReport, Watches};
 use crate::ranking::Ranking;
@@ -72,6 +72,7 @@ pub struct Note {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NoteMessage {
     /// One that a gateway sends to itself has all the notes that it knows, and is to be saved before it is received.
+    /// Another's with no notes says that it has left the ranking, and that the present holders have all that it held.
     Keep {
         number: u64,
         notes: Vec<Note>,
@@ -166,8 +167,7 @@ pub struct Notes {
     closed: ClosedWatches,
     kept: BTreeMap<Caller, BTreeMap<Author, Kept>>,
     rounds: BTreeMap<u64, Round>,
-    /// The round that is spreading its own notes.
-    spreading: Option<(u64, Vec<Unspread>)>,
+    spreading: Option<Spreading>,
     /// The number under which others' notes are being saved, and when that is given up.
     saving: Option<(u64, Time)>,
     unacknowledged: Vec<Unacknowledged>,
@@ -411,6 +411,8 @@ impl Notes {
                         .filter(|it| it.saved_after < number)
                         .for_each(|it| it.until = now);
                     (number, Vec::new(), Vec::new(), Vec::new())
+                } else if notes.is_empty() {
+                    return self.rankings.note_passed_on(from);
                 } else {
                     self.keep(notes, now);
                     let (saved_after, until) = (self.last_number, now + SAVE_WITHIN);
@@ -465,7 +467,8 @@ impl Notes {
             self.spread(ranking, now);
         }
         let is_watched = self.own.values().any(|own| !own.slots.is_empty());
-        let is_idle = self.own.is_empty() && self.kept.is_empty() && self.rounds.is_empty();
+        let has_left = self.rankings.left_at(self.me.gateway).is_some();
+        let is_idle = self.own.is_empty() && self.kept.is_empty() && self.rounds.is_empty() && !has_left;
         self.due = match &self.spreading {
             Some(_) => self.spreading_waits_until(now).or(Some(now)),
             None if is_watched => Some(now + PRUNE_EVERY),

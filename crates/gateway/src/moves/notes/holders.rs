@@ -2,7 +2,8 @@
 //!
 //! Silence says nothing of a watch. So a note counts as spread only once most of its holders have it, and an inquiry counts
 //! only if it has reached one of any such majority. When the holders change, those that are left pass their notes on. If
-//! none is left, the new ones know nothing, so an inquiry must also reach one holder of each recent ranking.
+//! none is left, the new ones know nothing, so an inquiry must also reach one holder of each recent ranking. That is
+//! needless once most of those have said that they have passed their notes on, as they do if they leave in good order.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -21,11 +22,17 @@ pub(super) struct Quorum {
     size: usize,
 }
 
+struct Replaced {
+    ranking: Ranking,
+    at: Time,
+    /// The gateways that have passed their notes on since then.
+    passed_on: BTreeSet<SocketAddr>,
+}
+
 #[derive(Default)]
 pub(super) struct Rankings {
     current: Ranking,
-    /// Each with when it was replaced.
-    replaced: Vec<(Ranking, Time)>,
+    replaced: Vec<Replaced>,
     /// Until then, an empty ranking doesn't show that there are no holders.
     pub has_had_a_map: bool,
 }
@@ -56,20 +63,40 @@ impl Quorum {
 
 impl Rankings {
     pub fn follow(&mut self, ranking: &Ranking, now: Time) {
-        self.replaced.retain(|(old, at)| now < *at + REPLACED_COUNT_FOR && old != ranking);
+        self.replaced.retain(|old| now < old.at + REPLACED_COUNT_FOR && old.ranking != *ranking);
         if *ranking != self.current {
-            self.replaced.push((std::mem::replace(&mut self.current, ranking.clone()), now));
             self.has_had_a_map |= !ranking.candidates.is_empty();
+            let ranking = std::mem::replace(&mut self.current, ranking.clone());
+            self.replaced.push(Replaced { ranking, at: now, passed_on: BTreeSet::new() });
         }
+    }
+
+    /// When a gateway last dropped out of the ranking, if that was lately and others have taken its place.
+    pub fn left_at(&self, gateway: SocketAddr) -> Option<Time> {
+        let has = |ranking: &Ranking| ranking.candidates.iter().any(|it| it.gateway == gateway);
+        let has_left = !has(&self.current) && !self.current.candidates.is_empty();
+        self.replaced.iter().rfind(|old| has_left && has(&old.ranking)).map(|old| old.at)
+    }
+
+    /// Where clients are likely to be.
+    pub fn gateways(&self) -> BTreeSet<SocketAddr> {
+        let all = self.replaced.iter().map(|old| &old.ranking).chain([&self.current]);
+        all.flat_map(|it| &it.candidates).map(|it| it.gateway).chain(self.current.endpoint).collect()
+    }
+
+    pub fn note_passed_on(&mut self, gateway: SocketAddr) {
+        self.replaced.iter_mut().for_each(|old| _ = old.passed_on.insert(gateway));
     }
 
     /// Those that an inquiry about the client must meet.
     pub fn to_ask(&self, client: Source) -> impl Iterator<Item = Quorum> {
         let current = holders(&self.current, client);
         let size = if self.has_had_a_map { current.len().div_ceil(2) } else { 1 };
-        let former = self.replaced.iter().map(move |(ranking, _)| holders(ranking, client));
-        former
-            .map(|among| Quorum { size: among.len().min(1), among })
-            .chain([Quorum { among: current, size }])
+        let former = self.replaced.iter().filter_map(move |old| {
+            let among = holders(&old.ranking, client);
+            let is_passed_on = among.intersection(&old.passed_on).count() >= among.len().div_ceil(2);
+            (!is_passed_on).then_some(Quorum { size: 1, among })
+        });
+        former.chain([Quorum { among: current, size }])
     }
 }

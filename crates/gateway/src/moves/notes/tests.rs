@@ -355,6 +355,40 @@ fn the_death_of_every_holder_stops_first_transactions_for_a_minute() {
     assert_eq!(cluster.refusals(Some(8)), 0);
 }
 
+/// Returns the gateways that are left, once `holders` have been out of the ranking for a second and are then switched off.
+fn retire(cluster: &mut Cluster, holders: &BTreeSet<usize>) -> usize {
+    let ranking = ranking((0..GATEWAYS).filter(|it| !holders.contains(it)));
+    cluster.running.values_mut().for_each(|it| it.set_ranking(ranking.clone(), BTreeSet::new(), cluster.now));
+    cluster.wait(1);
+    cluster.running.retain(|it, _| !holders.contains(it));
+    cluster.cut_off.clear();
+    cluster.running.len()
+}
+
+#[test]
+fn holders_that_leave_in_good_order_pass_their_notes_on_and_stop_nothing_else() {
+    for (caller, is_watched) in callers(0).into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut cluster, holders) = (Cluster::new(), holders_of(caller));
+        cluster.wait(1);
+        let _watch = is_watched.then(|| cluster.watch(GATEWAYS - 1, 7));
+        // Only the holders know of it now.
+        cluster.running.remove(&(GATEWAYS - 1));
+        let left = retire(&mut cluster, &holders);
+        assert_eq!([7, 8].map(|slot| cluster.refusals(Some(slot))), [left * usize::from(is_watched), 0]);
+    }
+}
+
+#[test]
+fn holders_that_cannot_pass_their_notes_on_are_still_asked() {
+    let (mut cluster, holders) = (Cluster::new(), holders_of(callers(0)[1]));
+    let _watch = cluster.watch(*holders.first().unwrap(), 7);
+    let others = Vec::from_iter((0..GATEWAYS - 1).filter(|it| !holders.contains(it)));
+    // They reach only one of the next holders.
+    cluster.cut_off = others[1..].iter().copied().collect();
+    retire(&mut cluster, &holders);
+    assert!(cluster.refuses(others[0], Some(8), &mut Line::default()));
+}
+
 #[test]
 fn any_two_zones_leave_a_holder() {
     for offset in 0..100 {
