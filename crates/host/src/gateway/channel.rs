@@ -13,7 +13,7 @@ use rustix::io::retry_on_intr;
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
-    SendFlags, recvmsg, sendmsg,
+    SendFlags, recv, recvmsg, sendmsg,
 };
 use rustix::process::{Signal, kill_process};
 
@@ -48,6 +48,20 @@ impl Channel {
         Ok((&self.0).write_all(&message[sent..])?)
     }
 
+    /// Kills a sender whose format is too old, and returns whether it did. Such a gateway can reach no member any more,
+    /// and would hold its ports for good.
+    pub fn end_if_too_old(&self) -> Result<bool> {
+        let mut written = [0];
+        let (count, _) = retry_on_intr(|| recv(&self.0, &mut written, RecvFlags::PEEK))?;
+        if count == 0 || written[0] >= *format::build().formats.start() {
+            return Ok(false);
+        }
+        kill_process(socket_peercred(&self.0)?.pid, Signal::KILL)?;
+        // Its lock and its listeners stay open for as long as they lie in the socket.
+        std::io::copy(&mut &self.0, &mut std::io::sink())?;
+        Ok(true)
+    }
+
     /// `None` once the sender has ended.
     pub fn receive(&self) -> Result<Option<(OwnedFd, String, Vec<u8>)>> {
         let (mut head, mut space) = ([0; HEAD_BYTES], [MaybeUninit::uninit(); CONTROL_BYTES]);
@@ -64,12 +78,7 @@ impl Channel {
         });
         (&self.0).read_exact(&mut head[count..])?;
         let mut head = &head[..];
-        let (written, formats) = (head.get_u8(), &format::build().formats);
-        if written < *formats.start() {
-            // It can reach no member any more, and would hold its ports for good. Its agent starts another.
-            kill_process(socket_peercred(&self.0)?.pid, Signal::KILL)?;
-        }
-        ensure!(formats.contains(&written), "the gateway before writes another format");
+        ensure!(format::build().formats.contains(&head.get_u8()), "the gateway before writes another format");
         let [mut cluster, mut body] = [(); 2].map(|()| vec![0; head.get_u32_le() as usize]);
         (&self.0).read_exact(&mut cluster)?;
         (&self.0).read_exact(&mut body)?;

@@ -70,6 +70,10 @@ impl Predecessor {
             return Ok(None);
         }
         let channel = Channel::from(stdin().as_fd().try_clone_to_owned()?);
+        // On a control machine there may be no agent to start another.
+        if channel.end_if_too_old()? {
+            return Ok(None);
+        }
         let (lock, _, opening) = channel.receive()?.context("the gateway before has ended")?;
         Ok(Some((Predecessor { channel, opening: serde_json::from_slice(&opening)? }, lock.into())))
     }
