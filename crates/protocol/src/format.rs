@@ -35,6 +35,9 @@ pub enum Feature {
 
     /// A gateway tells another which keys its closed connections were watching.
     LeftKeys,
+
+    /// A spec has `headroom: none`.
+    WaivedHeadroom,
 }
 
 impl Feature {

@@ -7,7 +7,11 @@ use ebb_api::{
     Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Manifest, Metadata, Preview, Resize,
     Result, Revision, Rollback, Secret, Snapshot, member_name,
 };
-use ebb_protocol::{ClusterId, MemberId, admin::Observation, format::Feature};
+use ebb_protocol::{
+    ClusterId, MemberId,
+    admin::Observation,
+    format::{Feature, Features},
+};
 use rand::{Rng, distr::SampleString};
 
 use super::Transaction;
@@ -50,6 +54,7 @@ impl Transaction<'_> {
         manifest.validate()?;
         let Manifest { metadata, spec, .. } = manifest;
         let name = &metadata.name;
+        self.check_is_readable(&spec)?;
         let known = self.objects().clusters.get(name).cloned();
         let mut cluster = known.unwrap_or_else(|| self.new_cluster(name, &spec));
         cluster.requests.restore = restore.or(cluster.requests.restore);
@@ -77,6 +82,20 @@ impl Transaction<'_> {
             preview.warnings.extend(self.note_asked(name, None, asker));
         }
         Ok(preview)
+    }
+
+    /// Until the finalize, the release before must be able to open the store and the keepers' records.
+    fn check_is_readable(&self, spec: &ClusterSpec) -> Result<()> {
+        // `ebb upgrade --finalize` returns once the store has the format, and this process follows a moment later.
+        let stored = self.objects().upgrade().map(|it| Features::at(it.format));
+        let mut known = stored.iter().chain([&self.core.settings.features]);
+        if spec.headroom.is_default() || known.any(|it| it.has(Feature::WaivedHeadroom)) {
+            return Ok(());
+        }
+        Err(Error::refused(format!(
+            "the release before can't read `headroom: {}`; run `ebb upgrade --finalize` first",
+            spec.headroom
+        )))
     }
 
     /// It doesn't ask for the spec, so it doesn't accept a rollback.

@@ -1,5 +1,6 @@
 //! Upgrades, among machines that follow the record whenever they hear of it.
 
+use ebb_protocol::format::{Feature, Features};
 use ebb_protocol::guard::Guard;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -183,4 +184,22 @@ fn finalizing_takes_no_silence_for_a_yes() {
     assert_fails(fleet.ask(UpgradeCommand::Finalize, &ZONES[1..]), ErrorKind::Refused, "db-1 may be running");
     fleet.story.observed.insert("db".into(), Default::default());
     fleet.ask(UpgradeCommand::Finalize, &ZONES[1..]).unwrap();
+}
+
+#[test]
+fn headroom_is_waived_only_after_the_finalize() {
+    let mut story = Story::with_cluster();
+    story.settings.features = Features::unfinalized();
+    story.restart();
+    story.rejoin();
+    let waiving = |name| {
+        let spec = ClusterSpec { headroom: Headroom::None, ..ClusterSpec::new(10) };
+        Command::Apply { manifests: vec![Manifest::new(name, spec)], if_generation: None }
+    };
+    let pace = RolloutPace { at_once: 1, soak: Period(Duration::ZERO) };
+    for command in [waiving("db"), waiving("new"), Command::Rollout { command: waiving("db").into(), pace }] {
+        assert_fails(story.command(command), ErrorKind::Refused, "--finalize");
+    }
+    story.settings.features.commit(Feature::FORMAT);
+    story.command(waiving("db")).unwrap();
 }
