@@ -109,11 +109,11 @@ pub fn is_required(world: &World) -> bool {
     world.cluster.spec.headroom == Headroom::Zone
 }
 
-/// Whether `to` has fewer members than `from`, or as many with smaller volumes. To empty a zone that is lost is no shrink.
+/// Whether `to` has fewer members than `from`, or smaller volumes. To empty a zone that is lost is no shrink.
 pub fn is_a_shrink(world: &World, from: &Target, to: &Target) -> bool {
     let is_lost = |zone: &str| world.members().filter(|it| it.zone() == zone).all(is_out);
     let counted = from.zones.iter().filter(|(zone, _)| to.zones.contains_key(*zone) || !is_lost(zone));
-    (to.members(), to.volume_size) < (counted.map(|(_, count)| count).sum(), from.volume_size)
+    to.members() < counted.map(|(_, count)| count).sum() || to.volume_size < from.volume_size
 }
 
 /// Holds a shrink that hasn't begun. It was accepted while the data was unmeasured, or smaller.

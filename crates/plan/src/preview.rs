@@ -139,7 +139,9 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
 
 /// As the requests so far will leave it. A new cluster has none.
 fn tolerance_now(world: &World) -> Option<Tolerance> {
-    let plan = (world.cluster.metadata.generation > 0).then(|| Membership::plan(world))?;
+    // With no change under way, a plan would only show the hosts that this very request retires.
+    let plan = || world.cluster.requests.origin.as_ref().map(|_| Membership::plan(world)).unwrap_or_default();
+    let plan = (world.cluster.metadata.generation > 0).then(plan)?;
     Some(headroom::tolerance(world, &plan, &quorum::eventual_voters(world, &plan)))
 }
 

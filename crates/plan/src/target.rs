@@ -159,7 +159,10 @@ impl Target {
         }
         let loss = self.worst_loss(world)?;
         let problem = loss.problem()?;
-        (loss.shortfall > present.worst_loss(world).map_or(0, |it| it.shortfall)).then(|| {
+        // The present plan already crowds in the members of any hosts that this very request retires.
+        let as_it_stands = WorstLoss::new(world, &Membership::default(), headroom::ADMITTED);
+        let anyway = [present.worst_loss(world), as_it_stands].map(|it| it.map_or(0, |it| it.shortfall));
+        anyway.iter().any(|lacking| loss.shortfall > *lacking).then(|| {
             let zones = zones::show(&self.zones);
             format!("zones {zones} would leave no headroom: {problem} ({})", headroom::WAIVER)
         })
@@ -171,14 +174,16 @@ impl Target {
         })
     }
 
-    /// Adds to the smallest zones, since the largest is the one that may be lost. At the present size it is no shrink.
+    /// Adds to the smallest zones, since the largest is the one that may be lost. Twice the members halve each one's
+    /// share, and at the present size only smaller volumes make it a shrink.
     fn grown_for_headroom(self, world: &World) -> Target {
         let grown = |members: &u32| {
             let mut grown = self.clone();
             grown.grow_to(*members, &BTreeSet::new());
             grown
         };
-        let sizes = Vec::from_iter(self.members()..=self.members().max(world.cluster.spec.members));
+        let most = (2 * self.members()).max(world.cluster.spec.members).min(MOST_MEMBERS);
+        let sizes = Vec::from_iter(self.members()..=most);
         let too_small = sizes.partition_point(|size| grown(size).headroom_problem(world).is_some());
         grown(&(self.members() + too_small as u32))
     }

@@ -45,6 +45,17 @@ fn smaller_volumes_are_a_shrink_too() {
 }
 
 #[test]
+fn smaller_volumes_are_a_shrink_even_with_more_members() {
+    for members in [10, 11] {
+        let mut model = cluster("members: 10");
+        let smaller = |members| apply(&format!("members: {members}, shards: 256, volumeSize: 90MiB"));
+        let reason = model.refused(smaller(members));
+        assert!(reason.contains("`members: 13,"), "{reason}");
+        assert!(model.ask(smaller(13)).clusters[0].tolerance_after.clone().unwrap().rebuild.unwrap().fits);
+    }
+}
+
+#[test]
 fn the_spec_can_waive_it_and_then_nothing_warns() {
     let mut model = cluster("members: 15");
     let preview = model.ask(applying("members: 8, headroom: none")).clusters.remove(0);

@@ -146,6 +146,22 @@ fn headroom_counts_the_rebuilds_of_every_cluster_on_a_disk() {
 }
 
 #[test]
+fn a_shrink_needs_headroom_though_it_also_retires_hosts() {
+    // Four members hold 40 each, and 53 with a zone lost.
+    let shrink = |capacity| {
+        let mut fleet = Fleet::in_zones(&["a", "b", "c", "d"], &[capacity; 2]);
+        fleet.add_cluster("x", 2, 20);
+        let retire = Retirement::Hosts(["a-2", "b-2", "c-2", "d-2"].map(String::from).into());
+        let resize = Resize { members: Some(4), retire: Some(retire), ..Default::default() };
+        fleet.story.command(Command::Each { clusters: Selection::All, action: Action::Scale(resize) })
+    };
+    assert_fails(shrink(55), ErrorKind::Refused, "no headroom");
+    let preview = shrink(100).unwrap().clusters.remove(0);
+    let percent = |it: Option<Tolerance>| (it.unwrap().rebuild.unwrap().fullness * 100.0).round();
+    assert_eq!([preview.tolerance_before, preview.tolerance_after].map(percent), [27.0, 53.0]);
+}
+
+#[test]
 fn one_file_with_several_shrinks_is_refused_whole() {
     let mut fleet = Fleet::new(&[110, 110]);
     ["x", "y", "z"].into_iter().for_each(|name| fleet.add_cluster(name, 2, 20));
