@@ -211,10 +211,14 @@ impl Core {
         core.restored_version = core.objects.version;
         core.must_migrate =
             core.objects.version > 0 && highest_serial(core.objects.records.values()).term == 0;
-        // The first release kept only the graves.
-        for cluster in core.objects.clusters.values_mut().filter(|cluster| cluster.predecessors.is_empty()) {
-            let namesakes = core.graves.values().filter(|grave| grave.name == cluster.metadata.name);
-            cluster.predecessors = namesakes.map(|grave| grave.id).collect();
+        for cluster in core.objects.clusters.values_mut() {
+            // The first release kept only the graves.
+            if cluster.predecessors.is_empty() {
+                let namesakes = core.graves.values().filter(|grave| grave.name == cluster.metadata.name);
+                cluster.predecessors = namesakes.map(|grave| grave.id).collect();
+            }
+            // A destruction that was never saved leaves a living cluster with a grave of its own.
+            cluster.predecessors.retain(|id| *id != cluster.id);
         }
         core
     }
