@@ -15,7 +15,7 @@ pub type Format = u8;
 /// Something that this release adds to disks, logs or messages, and that the release before can't read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
-    /// The keepers save that a cluster's coordinators are seated, before its first write.
+    /// A cluster whose coordinators were never seated is founded again, whichever release its members report.
     SeatedCoordinators,
 
     /// A person's choice among differing replicas names the shards that it is for.
