@@ -64,7 +64,8 @@ That release then stops its pods and leaves its records alone.
 
 The first run on several machines showed a wrong guess. The old agent changed its program, but the old gateway tried
 twice a second to pass its ports to a successor that couldn't read format 1, and the conversion waited for it for good.
-A successor now kills a predecessor whose format is too old, and the agent starts another.
+A successor now kills a predecessor whose format is too old. It first exited too, for an agent to start another, but
+[a control machine has none](trying-0.6.0-on-old-data.md#what-was-found). So it now starts afresh.
 
 That was only half of it, and the script passed by luck. An old gateway that had watched before the upgrade was recorded
 asked whether its unlisted clusters were destroyed, was refused, and never watched again. That question is now answered.

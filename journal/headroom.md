@@ -19,7 +19,7 @@ copy of the data, however much room it has, and disks differ.
   the zone together, and each would have counted on the same free space: that version sees a fortieth of the growth. A
   neighbour's members now grow in proportion to their bytes. In `headroom_counts_the_rebuilds_of_every_cluster_on_a_disk`
   that is 94% in place of 86%.
-- **What a shrink is.** Fewer members than the present target, or as many with smaller volumes. Members of a zone that is
+- **What a shrink is.** Fewer members than the present target, or smaller volumes. [Two earlier rules](trying-0.6.0-on-old-data.md#what-was-found) let shrinks through. Members of a zone that is
   emptied, and all of whose members are out, don't count, so giving up a lost zone passes, and shedding more with it doesn't.
   A cancel is judged with `Headroom::None`, since the cancel of a growth looks just like a shrink.
 - **A shrink that was accepted unmeasured** is held before its first member is marked. I first meant to store a flag for
