@@ -18,7 +18,7 @@ After a reboot with a slow clock, a host's gateway and its member both took a pa
 
 Reading the code showed two more ways, which weren't reproduced. A gateway opened its ports before it first looked at the overlaps, and now opens them without the ended passwords. And the countdowns ran on a clock that stops while a machine is suspended, and now run on its uptime.
 
-A gateway that takes over from release 0.5.0 finds no note, and would close the connections that use an old password. So it first asks the orchestrator, for up to 3 s.
+A gateway that takes over from release 0.5.0 finds no note, and would close the connections that use an old password. So it first asks the orchestrator, for up to 6 s. At first it asked only once, but an upgrade restarts the orchestrator just as it replaces the endpoint, which then refused old passwords for a second (`upgrade_locks_old_passwords_out`).
 
 **Cost.** After a reboot without the orchestrator, clients with an old password are locked out of that machine until it returns.
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
-use ebb_api::{Client, Held, Home};
+use ebb_api::{Client, Held, Home, Watch};
 use ebb_gateway::server::Meter;
 use ebb_protocol::countdowns::Overlaps;
 use ebb_protocol::users::{Users, Verifier};
@@ -19,6 +19,9 @@ use crate::runtime::off_thread;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Two reports have failed by then.
 const OUT_OF_TOUCH_AFTER: Duration = Duration::from_secs(5);
+/// A predecessor waits longer than this for its successor, and serves meanwhile.
+const TIME_WITHIN: Duration = Duration::from_secs(6);
+const ASK_EVERY: Duration = Duration::from_millis(50);
 
 type Meters = watch::Receiver<BTreeMap<String, Meter>>;
 
@@ -62,7 +65,18 @@ impl Logins {
         }
     }
 
-    pub(super) fn knows_the_time(&self) -> bool {
+    /// Waits until it knows the time, if it can. An upgrade restarts the orchestrator just as it replaces the endpoint.
+    pub(super) async fn await_time(&self, client: &Client, mut watch: Watch) {
+        let ask = async {
+            while !self.knows_the_time() && watch.refresh().await.is_err() {
+                sleep(ASK_EVERY).await;
+            }
+        };
+        let _ = timeout(TIME_WITHIN, ask).await;
+        self.hear(client);
+    }
+
+    fn knows_the_time(&self) -> bool {
         self.clock.borrow().now().is_some()
     }
 

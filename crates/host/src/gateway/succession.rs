@@ -42,7 +42,6 @@ const POLL: Duration = Duration::from_millis(10);
 const MAPS_WITHIN: Duration = Duration::from_secs(2);
 /// Latecomers could draw another gateway's hand-over out for ever.
 const MOVES_END_WITHIN: Duration = Duration::from_secs(30);
-const TIME_WITHIN: Duration = Duration::from_secs(3);
 const READY_WITHIN: Duration = Duration::from_secs(10);
 /// Longer than any request stays under way. The connections that are left by then are closed.
 const PASSED_WITHIN: Duration = Duration::from_secs(60);
@@ -121,9 +120,8 @@ impl Front {
         let Predecessor { channel, opening } = predecessor;
         self.clusters = opening.served.clusters;
         // Release 0.5.0 leaves no note of the time, and the connections with old passwords must stay open.
-        if !self.logins.knows_the_time() {
-            let _ = timeout(TIME_WITHIN, self.watch(client).refresh()).await;
-            self.logins.hear(client);
+        if self.clusters.values().any(|it| it.members.users.overlaps().next().is_some()) {
+            self.logins.await_time(client, self.watch(client)).await;
         }
         self.gateway.number_connections_from(opening.first_connection);
         let mut listeners = BTreeMap::<_, (Vec<_>, _)>::new();
