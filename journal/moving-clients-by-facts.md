@@ -14,7 +14,7 @@ With idle clients, `ONCE` and nameless libraries added, `generators/hand_overs` 
 4. **A pool's silent connection isn't closed,** since a pipeline may have taken it, and would be sent again with no ticket. A rebalance goes on redirecting an address for as long as it has one.
 5. **A map has no node that its client would misuse.** ioredis and node-redis get no standby, and a client that says `READONLY` gets replicas for one slot only.
 
-Rules 1 to 3 need new letters, so they wait for format 2.
+Where a ticket can't prove the order, [a fence](fences.md) refuses whatever could be the redirected request.
 
 ## Options
 
@@ -78,13 +78,5 @@ None doubled a write, and **[one reordered a stream](bugs/slow-move-reorders-equ
 
 ## What is left
 
-- A request that is sent again because its connection broke has no ticket (`dead_gateway_splits_a_pipeline`). The successor gets the same bytes as from a client that meant that order. A gateway that is frozen for over 5 s counts as dead.
-- If the successor is silent, reads are redirected with no ticket. So is a lone write that comes after a refusal, or an isolated gateway would keep its clients for good.
-- At a main port an equal call can use a ticket. The real one is then refused for 4 s, or for 500 ms from the first refusal. A client that gives no sign of being a library isn't doubted.
-  Those two timers [no longer decide](bugs/slow-move-reorders-equal-calls.md) for a client that has a notice, or whose resend arrives along with its new calls. For others they still can.
-- ioredis can make a new call between two redirects of one batch, and [an equal one passes for the second](bugs/slow-move-reorders-equal-calls.md#what-is-left).
-- For a connection that is made after a seal, the move counts from 2.75 s before it. A successor that restarts forgets its tickets and keys.
-- An ioredis that is started at a gateway during a neighbour's move can keep a spare node.
-- valkey-glide [scans the successor again](bugs/hand-over-repeats-scans.md) from cursor 0, which looks like a new scan.
-- An unknown library's pipeline that is paced like a stream can still be [redirected in part](bugs/paced-pipeline-is-redirected-in-part.md).
-- Until an upgrade is finalized, ioredis's pilot goes to the main port, since any node of 0.4.0 would drop the unlisted one from its map. Its twins and followers are refused there. Running them, as 0.4.0 does, would bring its reorders back.
+These rules left nine kinds of move unproved: equal calls at a main port, redirects that arrive in parts, a silent successor, a late connection, a restarted successor, a spare node, a paced pipeline, a broken connection, and valkey-glide's scans.
+[Fences](fences.md) says what became of each.

@@ -6,6 +6,6 @@
 
 **Fix.** A pool's connection is never taken for a stream. It is sealed at a silence, or refused at the cut-off.
 
-**What is left.** An unknown library's paced pipeline has the bytes of a stream, which never falls silent and would never move without a redirect.
+An unknown library's paced pipeline has the bytes of a stream, which would never move without a redirect. It is still redirected in part, but [a fence](../fences.md#pipelines-that-pass-for-streams) refuses its resend.
 
 **Test.** The script `paced_pipeline_is_redirected_in_part`.

@@ -35,10 +35,6 @@ An ioredis that a stale map sends back to a sealed connection is refused there f
 
 ## What is left
 
-These follow from the code, and none was provoked on real processes.
-
-- If a batch of redirects reaches ioredis in two parts, it can make an equal call between them. That passes for the next redirected one, unless the pilot has been given up.
-- An unknown library with no notice gets `MOVED` to a main port. If it makes equal calls there, and resends over 500 ms later, the resend runs.
-- A link that holds a call back for over 10 s outlasts the waits after a notice and after a redirect. With no such limit, a client that ignores those would never move.
+Redirects that reach ioredis in parts, an unknown library's late resend, and a call that a link holds back for over 10 s now meet [a fence](../fences.md).
 
 **Tests.** The script `slow_gateways_hand_over_reorders_writes`. In CI, the simulator's `connections::slow_moves` has a test for each cause, and each fails with only its own fix taken out.

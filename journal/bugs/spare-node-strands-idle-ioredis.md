@@ -13,4 +13,4 @@ A stricter rule, with no spares from a gateway that the client is neither leavin
 
 **What is left.** An ioredis that starts from a gateway while another serves an ioredis at its address, or is handing that address over, is shown that one. Its request is that of a client which loads maps on a timer, and which resends its writes if the map lacks its gateway. Starting from the endpoint is safe.
 
-**Test.** The scripts `spare_node_strands_idle_ioredis` and `spare_node_strands_a_restarted_ioredis`. `spare_node_strands_a_new_ioredis` shows what is left.
+**Test.** The scripts `spare_node_strands_idle_ioredis` and `spare_node_strands_a_restarted_ioredis`. `spare_node_strands_a_new_ioredis` covers [the rest](spare-node-strands-a-new-ioredis.md).

@@ -12,6 +12,6 @@ Several requests together are no resend, since redis-py resends one by one, so t
 
 **Cost.** A connection's first resend takes two more round trips. If a longer end repeats the start's writes, both are refused. So are a neighbour's equal pipelined writes until the resends have come, or for 10 s.
 
-**What is left.** A third thread's equal call can still use a ticket up, between the start's redirect and the end's arrival.
+A third thread's equal call can still use a ticket up before the end arrives. [The end is then redirected, or the start fenced](../fences.md#a-third-thread).
 
 **Tests.** `split_pipeline_repeats_its_start` provokes the split: 6 of 9 pipelines lost their order before, and none after. In CI, `the_end_of_a_split_pipeline_uses_no_ticket_of_its_start`, and the simulator's latecomer, whose pool now sends equal writes.

@@ -30,7 +30,7 @@ pub enum Feature {
     /// A table's footer names the log entries that bound it.
     TablesNameEntries,
 
-    /// A gateway has its successor fence an address and slot before it redirects a write.
+    /// A gateway tells its successor what to fence, and asks it whether a redirect has been followed.
     RedirectFences,
 
     /// A gateway tells another which keys its closed connections were watching.

@@ -11,7 +11,8 @@ use crate::{Broken, Summary, fleet, salvage};
 
 /// These take faults that random runs would hardly ever line up. Their own crates' tests and the director's model do,
 /// with each guard on and off.
-pub const STAGED_ELSEWHERE: [Guard; 18] = [
+pub const STAGED_ELSEWHERE: [Guard; 19] = [
+    Guard::EqualPilotsTakeTurns,
     Guard::ProposalsMayHaveServed,
     Guard::ShortEpochsAreNoted,
     Guard::NewMembersAreNoted,

@@ -40,7 +40,7 @@ const BETWEEN_PAGES: Duration = Duration::from_millis(200);
 /// One that hasn't fallen silent after this long without replies isn't waiting for them.
 pub const STREAM_AFTER: Duration = Duration::from_millis(600);
 /// A stream is sealed just before a short send, or anywhere if none has come after this long.
-const TO_SHORT_SEND: Duration = Duration::from_millis(200);
+pub const TO_SHORT_SEND: Duration = Duration::from_millis(200);
 /// Past either of these only the last byte is kept back, so that the client neither times out nor fills the gateway.
 const ALL_KEPT_FOR: Duration = Duration::from_secs(1);
 const MOST_KEPT_BYTES: usize = 128 << 10;
@@ -82,6 +82,7 @@ pub(super) struct Pilot {
     /// Its number and its successor, if it comes after the cut-off.
     pub late: Option<(u64, SocketAddr)>,
     pub is_expected_late: bool,
+    pub has_come: bool,
     /// More had been sent before it was redirected.
     pub has_followers: bool,
     /// It went to the main port, and may not have run, so what was sent behind it is refused.
@@ -122,6 +123,11 @@ pub(super) struct Departure {
 }
 
 impl Departure {
+    /// For one that is sealed, and has had no redirect.
+    pub fn drain_again(&mut self, now: Time) {
+        (self.state, self.is_a_stream, self.delivered_at) = (State::Draining(now), false, None);
+    }
+
     /// Whether a map that its client loads now names another gateway.
     pub fn has_another_map(&self) -> bool {
         self.lifted_at.is_none() && (self.order.to.is_some() || self.state == State::Sealed)

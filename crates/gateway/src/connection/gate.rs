@@ -10,7 +10,7 @@ use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
 
 use super::arrival::{Standing, digest};
-use super::departure::{Departure, STREAM_AFTER, State, WHOLE_SEND_BYTES};
+use super::departure::{Departure, STREAM_AFTER, State, TO_SHORT_SEND, WHOLE_SEND_BYTES};
 use super::orders::Stage;
 use super::redirecting::OVERTAKEN;
 use super::straying::Welcome;
@@ -127,6 +127,9 @@ impl<S> Connection<S> {
         {
             (departure.state, departure.is_a_stream) = (State::Sealed, true);
         }
+        if begins_a_send && self.had_better_await_a_lone_pilot(departure, now) {
+            departure.drain_again(now);
+        }
         if departure.state == State::Sealed {
             let is_due = departure.order.stage >= Stage::Redirect
                 || departure.is_redirected
@@ -134,7 +137,9 @@ impl<S> Connection<S> {
                 || !Guard::RedirectAfterAllSeals.holds();
             let sends_a_pilot = self.may_send_a_pilot(departure) && may_wait;
             departure.pilot.end.get_or_insert(self.bytes_read);
-            if may_wait && !is_due || sends_a_pilot && !self.replies.awaits_none() {
+            let is_too_early = !self.replies.awaits_none()
+                || self.pilot_awaits_a_follower(departure) && now < self.last_read + TO_SHORT_SEND;
+            if may_wait && !is_due || sends_a_pilot && is_too_early {
                 return Gate::Wait;
             } else if sends_a_pilot {
                 let stops_over = self.is_to_stop_over(departure.order, backend);

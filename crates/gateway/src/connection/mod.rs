@@ -354,8 +354,9 @@ impl<S> Connection<S> {
 
     /// Some clients read nothing until they have sent everything, and some time their sends. Both are read ahead.
     pub fn has_bytes_to_read(&self) -> bool {
-        let is_read_ahead =
-            self.is_admitted && (!self.is_writable || self.library.is_read_ahead || self.hold.pace.is_behind);
+        let is_read_ahead = self.is_admitted
+            && (!self.is_writable || self.library.is_read_ahead || self.hold.pace.is_behind)
+            || self.departure.as_deref().is_some_and(|it| self.pilot_awaits_a_follower(it));
         let has_backlog_room = is_read_ahead
             && !self.is_refusing()
             && (self.input.len() < BACKLOG_BYTES

@@ -8,7 +8,7 @@ use ebb_protocol::guard::Guard;
 use ebb_resp::Request;
 
 use super::arrival::digest;
-use super::departure::{Departure, Pilot, SHORT_PILOT, State};
+use super::departure::{Departure, Pilot, SHORT_PILOT, State, WHOLE_SEND_BYTES};
 use super::orders::Order;
 use super::verdict::{Gate, redirect};
 use super::{Backend, Connection};
@@ -21,6 +21,8 @@ const LONGEST_PILOT: usize = 1 << 16;
 const TO_RESEND: Duration = Duration::from_millis(300);
 /// A client that hasn't sent its pilot again by then may follow no redirects, or await more replies first.
 const TO_FOLLOW: Duration = Duration::from_secs(1);
+/// A stream that drains anew at its end still sends its pilot a second before the cut-off.
+const TO_FIND_A_LONE_PILOT: Duration = Duration::from_millis(1400);
 
 impl<S> Connection<S> {
     /// After the cut-off, the first request that ioredis is sent away with is a pilot too, so that it makes a stopover.
@@ -55,6 +57,31 @@ impl<S> Connection<S> {
             (pilot.series, pilot.is_expected_late) = (expected.filter(|_| stops_over), expected.is_some());
         });
         pilot.is_expected_late
+    }
+
+    /// A new call of ioredis can pass for any request of a pilot but the first, so a stream runs on until one comes alone.
+    pub(super) fn had_better_await_a_lone_pilot(&self, departure: &Departure, now: Time) -> bool {
+        departure.state == State::Sealed
+            && self.library.stops_over
+            && self.may_send_a_pilot(departure)
+            && !self.input.is_empty()
+            && self.last_read_bytes <= WHOLE_SEND_BYTES
+            && self.pauses.has_sent_ahead
+            && self.may_be_a_stream()
+            && now < departure.ordered_at + TO_FIND_A_LONE_PILOT
+    }
+
+    /// An unknown library's paced pipeline has the bytes of a stream.
+    pub(super) fn may_be_cut_from_a_pipeline(&self, departure: &Departure) -> bool {
+        departure.is_a_stream && self.has_sent_a_write && !self.is_its_clients_only()
+    }
+
+    /// A pipeline isn't sent again while its end is unanswered. So a pilot with a request behind it tells the two apart.
+    pub(super) fn pilot_awaits_a_follower(&self, departure: &Departure) -> bool {
+        departure.state == State::Sealed
+            && !departure.is_redirected
+            && self.may_be_cut_from_a_pipeline(departure)
+            && departure.pilot.end == Some(self.bytes_read)
     }
 
     /// At a main port. redis-rs's pilot goes where no other call does, and a notice takes the place of a pilot.
@@ -95,6 +122,7 @@ impl<S> Connection<S> {
                 fate => {
                     // A client that has closed the connection sends the rest again too.
                     let has_come = fate == PilotIs::Ended && !self.has_hung_up && !pilot.is_a_lone_watch;
+                    pilot.has_come = has_come;
                     pilot.began_a_pipeline = !has_come && may_have_a_rest;
                     let sends_ahead = may_grow || *is_a_stream || has_come && pilot.has_followers;
                     pilot.is_in_doubt =

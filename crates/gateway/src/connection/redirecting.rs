@@ -12,7 +12,7 @@ use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
 
 use super::arrival::digest;
-use super::departure::Departure;
+use super::departure::{Departure, State};
 use super::late_login::LateLogin;
 use super::verdict::BEFORE_AN_ORDER;
 use super::{Backend, Connection, Socket};
@@ -160,9 +160,11 @@ impl<S> Connection<S> {
     }
 
     fn doubted(&self) -> Doubted {
-        let is_cut = self.departure.as_ref().is_some_and(|it| it.is_a_stream) && self.has_sent_a_write;
-        if is_cut && !(self.is_its_clients_only() || self.closing.has_ended_its_stream()) {
-            Doubted::AllWrites
+        let cut =
+            self.departure.as_deref().filter(|it| self.may_be_cut_from_a_pipeline(it) && !it.pilot.has_come);
+        if let Some(Departure { state, pilot, .. }) = cut.filter(|_| !self.closing.has_ended_its_stream()) {
+            let holds_later_replies = *state == State::Piloting && pilot.end < Some(self.bytes_read);
+            if holds_later_replies { Doubted::AllWritesUnlessResent } else { Doubted::AllWrites }
         } else if self.pauses.has_sent_ahead && !self.library.is_pooled {
             Doubted::EqualRequests
         } else {
@@ -175,11 +177,15 @@ impl<S> Connection<S> {
     where
         S: Socket,
     {
-        let bytes = self.replies.open() * moved(u16::MAX, node, false).len();
+        let count = self
+            .redirects
+            .as_ref()
+            .map_or(0, |it| it.unasked.len() + it.answered.iter().map(|(held, _)| held.len()).sum::<usize>());
+        let bytes = count * moved(u16::MAX, node, false).len();
         let is_a_stream = self.departure.as_ref().is_some_and(|it| it.is_a_stream);
         let may_come_in_parts =
             || have_some_left || self.socket.segment_bytes().is_ok_and(|segment| bytes > segment);
-        is_a_stream && self.replies.open() > 1 || self.pauses.has_sent_ahead && may_come_in_parts()
+        is_a_stream && count > 1 || self.pauses.has_sent_ahead && may_come_in_parts()
     }
 
     /// Due after requests have been parsed.

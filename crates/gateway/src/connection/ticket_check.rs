@@ -30,6 +30,9 @@ pub(super) struct TicketCheck {
     run: Option<(Arc<()>, Option<Tag>)>,
     /// For its [`Loan`].
     follows_ticket: u64,
+    /// The last tickets that had been issued when its latest request started, and the last before its current send.
+    used_after_ticket: u64,
+    was_used_after_ticket: u64,
     /// The next request comes behind `ASKING`.
     is_marked: bool,
     doubt: Option<Box<Doubt>>,
@@ -70,6 +73,9 @@ impl<S> Connection<S> {
         if !self.follows_redirects() {
             return Gate::Open;
         }
+        if !self.is_in_a_pipeline && self.replies.awaits_none() {
+            self.ticket_check.was_used_after_ticket = self.ticket_check.used_after_ticket;
+        }
         let caller = self.caller(backend.source()).hash();
         let (recent, theirs, ours) = self.ticket_check.recent(backend, now);
         if !recent.may_have_tickets(caller) {
@@ -98,6 +104,9 @@ impl<S> Connection<S> {
         });
         if is_fenced && matches!(admission, Admission::Ticketed | Admission::Overtaken) {
             self.note_doubt(&entrant);
+        }
+        if matches!(admission, Admission::Free | Admission::Ticketed) {
+            self.ticket_check.used_after_ticket = self.ticket_check.recent(backend, now).0.last_ticket();
         }
         match admission {
             Admission::Free => self.gate_unticketed(request, backend),
@@ -216,6 +225,7 @@ impl<S> Connection<S> {
             library.may_split_a_pipeline && !(request.is_transaction() || self.session.is_watching());
         let loan = Loan {
             follows_ticket: self.ticket_check.follows_ticket,
+            was_used_after_ticket: self.ticket_check.was_used_after_ticket,
             is_lone: self.has_no_other_request() && self.last_pipeline.has_one_command(),
         };
         Entrant {

@@ -38,6 +38,8 @@ pub enum Doubted {
     EqualRequests,
     /// It never fell silent, so this may be the rest of a pipeline, which some libraries send again whole.
     AllWrites,
+    /// The same, but the replies to its later requests are held back. So a prompt resend shows that it is a stream.
+    AllWritesUnlessResent,
 }
 
 /// A request that was redirected.

@@ -25,6 +25,10 @@ pub enum Reach {
         digest: u64,
         is_at_a_stopover: bool,
     },
+    /// Those with this digest that a pool sends by themselves, as it does each resend.
+    Lone {
+        digest: u64,
+    },
     AllWrites,
 }
 

@@ -26,6 +26,8 @@ const AWAITED_FOR: Duration = Duration::from_secs(1);
 pub const KEPT_FOR: Duration = Duration::from_secs(600);
 /// A used ticket orders the requests that come while its own runs, and those that may have been scattered.
 const USED_KEPT_FOR: Duration = Duration::from_secs(4);
+/// For a stream to show that it is one. Its former gateway holds its later replies back for longer.
+const RESENT_WITHIN: Duration = Duration::from_millis(400);
 /// A pool's pipelines use no void ticket up, and its own client may be gone.
 const REFUSES_PIPELINES_FOR: Duration = Duration::from_secs(10);
 /// Longer than an application is repeated.
@@ -51,6 +53,8 @@ pub enum Admission {
 pub struct Loan {
     /// The connection was in its pool after this ticket was issued.
     pub follows_ticket: u64,
+    /// It carried an earlier send after this ticket was issued, so this one doesn't end that ticket's pipeline.
+    pub was_used_after_ticket: u64,
     /// The request has no other before or behind it.
     pub is_lone: bool,
 }
@@ -78,6 +82,14 @@ impl Entrant<'_> {
 
     fn may_use(&self, ticket: u64) -> bool {
         self.loan.is_none_or(|loan| ticket <= loan.follows_ticket)
+    }
+
+    fn may_end_the_pipeline_of(&self, ticket: u64) -> bool {
+        self.loan.is_some_and(|loan| ticket > loan.follows_ticket.max(loan.was_used_after_ticket))
+    }
+
+    fn is_a_lone_loan(&self) -> bool {
+        self.loan.is_some_and(|loan| loan.is_lone)
     }
 
     pub fn is_at_a_stopover(&self) -> bool {
@@ -118,6 +130,8 @@ struct Ticket {
     is_contested: bool,
     /// A new call may pass for its request, whichever way that comes.
     is_in_doubt: bool,
+    /// Of a stopover's: a client that can't connect there sends the request to the main port, at any later time.
+    may_stray: bool,
     first_refused_a_pipeline_at: Option<Time>,
     issued_at: Time,
     until: Time,
@@ -137,6 +151,8 @@ pub struct Tickets {
     /// When each connection was last granted a ticket.
     granted: BTreeMap<(SocketAddr, u64), Time>,
     fences: Fences,
+    /// The tickets that are to be used by then, or all their callers' writes are fenced.
+    due: BTreeSet<(Time, u64)>,
     /// By the connection, with when each was reported.
     logins: BTreeMap<(SocketAddr, u64), (Tick, Time)>,
 }
@@ -175,6 +191,11 @@ impl Tickets {
         // An earlier process may have run later requests. The age allows for a slow letter.
         let has_forgotten = login.is_none() && age > now + DELIVER_WITHIN;
         self.granted.retain(|_, at| now < *at + ANSWERS_KEPT_FOR);
+        let mut time_to_resend = match doubted {
+            Doubted::AllWrites => Some(Duration::ZERO),
+            Doubted::AllWritesUnlessResent => Some(RESENT_WITHIN),
+            Doubted::Nothing | Doubted::EqualRequests => None,
+        };
         // A request that is noted from now on waits for the lock.
         recent.tickets(caller).fetch_add(1, SeqCst);
         let answer = Vec::from_iter(requests.into_iter().map(|request| {
@@ -199,6 +220,10 @@ impl Tickets {
                 false => doubted != Doubted::Nothing,
             };
             let number = recent.last_ticket.fetch_add(1, SeqCst) + 1;
+            let is_granted = !(is_a_repeat && equal_writes == EqualWrites::MaySwap);
+            if let Some(wait) = time_to_resend.take() {
+                self.due.insert((now + wait, number));
+            }
             let ticket = Ticket {
                 caller,
                 origin,
@@ -207,6 +232,7 @@ impl Tickets {
                 may_be_scattered,
                 is_contested,
                 is_in_doubt,
+                may_stray: is_for_a_stopover && is_granted,
                 first_refused_a_pipeline_at: None,
                 issued_at: now,
                 until: now + KEPT_FOR,
@@ -215,12 +241,8 @@ impl Tickets {
             recent.tickets(caller).fetch_add(1, SeqCst);
             self.all.insert(number, ticket);
             self.index(number, true);
-            !(is_a_repeat && equal_writes == EqualWrites::MaySwap)
+            is_granted
         }));
-        if doubted == Doubted::AllWrites && answer.contains(&true) {
-            let is_new = self.fences.raise_ahead((caller, Reach::AllWrites), now + KEPT_FOR);
-            recent.tickets(caller).fetch_add(is_new.into(), SeqCst);
-        }
         recent.tickets(caller).fetch_sub(1, SeqCst);
         self.answers.insert((from, number), (answer.clone(), now));
         answer
@@ -264,7 +286,7 @@ impl Tickets {
         }
         let own = self.find(&self.by_digest, entrant, now);
         let fitting = own.or_else(|| self.find(&self.void_by_digest, entrant, now));
-        if entrant.loan.is_some_and(|it| it.is_lone) && fitting.is_some_and(|it| !entrant.may_use(it)) {
+        if entrant.is_a_lone_loan() && fitting.is_some_and(|it| !entrant.may_use(it)) {
             return Admission::Repeat;
         }
         let repeats_an_awaited_read = own.is_some() && !entrant.footprint.is_write;
@@ -288,6 +310,15 @@ impl Tickets {
             own.is_none_or(|own| self.all[&own].origin == other.origin)
                 && (entrant.footprint.is_write || other.request.footprint.is_write)
         });
+        // Another thread's equal call may have used the ticket of this one's start.
+        if own.is_none()
+            && entrant.is_a_lone_loan()
+            && ahead.iter().any(|it| {
+                matches!(self.all[it].state, State::Running(_)) && entrant.may_end_the_pipeline_of(*it)
+            })
+        {
+            return Admission::Repeat;
+        }
         let holds_it_up = |number: &u64| match &self.all[number] {
             Ticket { state: State::Running(run), .. } => !entrant.owns(run) && run.strong_count() > 0,
             // In these two cases the redirected request may be behind it on its connection, where no wait would help.
@@ -323,6 +354,8 @@ impl Tickets {
             } else if is_doubted {
                 self.remove(number);
                 self.raise(entrant.caller, reach, now);
+            } else if request.footprint.is_write && entrant.may_end_the_pipeline_of(number) {
+                self.raise(entrant.caller, Reach::Lone { digest: request.digest }, now);
             }
         }
         match own {
@@ -351,7 +384,9 @@ impl Tickets {
 
     /// By a fence. It then loses any ticket that it has.
     fn is_stopped(&mut self, entrant: &Entrant, now: Time) -> bool {
-        let is_stopped = self.fences.refuses((entrant.caller, entrant.reach()), now);
+        let lone = entrant.is_a_lone_loan().then_some(Reach::Lone { digest: entrant.digest });
+        let mut reaches = [entrant.reach()].into_iter().chain(lone);
+        let is_stopped = reaches.any(|reach| self.fences.refuses((entrant.caller, reach), now));
         if is_stopped {
             self.refuse(entrant, now);
         }
@@ -363,7 +398,7 @@ impl Tickets {
         let found = self
             .find(&self.by_digest, entrant, now)
             .or_else(|| self.find(&self.void_by_digest, entrant, now));
-        let Some(number) = found else { return false };
+        let Some(number) = found else { return self.fence_stray(entrant, now) };
         if entrant.may_use(number) {
             self.use_up(number, entrant, now);
             return true;
@@ -371,6 +406,17 @@ impl Tickets {
         let since = self.all[&number].first_refused_a_pipeline_at.unwrap_or(now);
         self.change(number, |it| (it.state, it.first_refused_a_pipeline_at) = (State::Void, Some(since)));
         now < since + REFUSES_PIPELINES_FOR
+    }
+
+    /// Returns whether the request may be one that was overtaken on its way to a stopover.
+    fn fence_stray(&mut self, entrant: &Entrant, now: Time) -> bool {
+        let equal = numbers(&self.void_by_digest, entrant.digest ^ entrant.caller);
+        let strays = Vec::from_iter(equal.filter(|it| self.all[it].may_stray && !entrant.is_at_a_stopover()));
+        for number in &strays {
+            self.change(*number, |ticket| ticket.may_stray = false);
+            self.raise(entrant.caller, entrant.reach(), now);
+        }
+        !strays.is_empty()
     }
 
     /// The call that is refused in its name may be an equal one too.
@@ -394,6 +440,13 @@ impl Tickets {
     }
 
     fn expire(&mut self, now: Time) {
+        while let Some(&(at, number)) = self.due.first().filter(|(at, _)| *at <= now) {
+            self.due.remove(&(at, number));
+            if let Some(&Ticket { caller, state: State::Awaited | State::Void, .. }) = self.all.get(&number) {
+                let is_new = self.fences.raise_ahead((caller, Reach::AllWrites), at + KEPT_FOR);
+                self.recent.tickets(caller).fetch_add(is_new.into(), SeqCst);
+            }
+        }
         while let Some(&(_, number)) = self.by_end.first().filter(|(until, _)| *until <= now) {
             self.remove(number);
         }

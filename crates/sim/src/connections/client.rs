@@ -23,6 +23,8 @@ pub struct Crowd {
     pub is_alike: bool,
     /// One that loads maps may follow its redirect only after the hand-over.
     pub may_be_late: bool,
+    /// One of those that are alike has had a whole burst redirected, whose order no ticket proves.
+    pub is_fenced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -50,7 +52,7 @@ pub struct Client {
     path: Path,
     /// By its map.
     gateway: usize,
-    crowd: Crowd,
+    pub crowd: Crowd,
     /// ioredis's: when it follows its redirects, when its next map arrives, and the role in which it has the unlisted port.
     follows_at: Option<Time>,
     map_due: Option<Time>,
@@ -76,6 +78,7 @@ struct Worker {
     /// Of a stream's redirected writes, which it sends again before any new one.
     redirected: VecDeque<u64>,
     redirected_to: usize,
+    had_a_burst_redirected: bool,
 }
 
 impl Client {
@@ -120,6 +123,10 @@ impl Client {
             is_stopover_a_replica: None,
             workers: (0..workers).map(worker).collect(),
         }
+    }
+
+    pub fn has_had_a_burst_redirected(&self) -> bool {
+        self.workers.iter().any(|worker| worker.had_a_burst_redirected)
     }
 
     pub fn is_busy(&self) -> bool {
@@ -312,6 +319,7 @@ impl Worker {
                     self.counts.push((place, count.trim().parse().expect("it is a number")));
                 } else if reply.starts_with("-MOVED") && is_stream {
                     self.redirected.push_back(place);
+                    self.had_a_burst_redirected |= self.redirected.len() > 1;
                     self.redirected_to =
                         if reply.contains(&address(NEW).to_string()) { NEW } else { STOPOVER };
                     self.sent -= 1;
@@ -320,7 +328,8 @@ impl Worker {
                 } else {
                     let may_be_cut_off =
                         matches!(habit, Habit::SlowPipelines | Habit::Transactions) || crowd.may_be_late;
-                    let may_be_unordered = habit != Habit::Stream && !reply.contains("sealed");
+                    let may_be_unordered = habit != Habit::Stream && !reply.contains("sealed")
+                        || crowd.is_fenced && reply.contains("changing its gateway");
                     let is_fair = reply.starts_with("-UNCERTAIN")
                         && (may_be_cut_off || may_be_unordered || reply.contains("stalled"));
                     require!(Invariant, is_fair, "{habit:?} got {reply}");

@@ -9,11 +9,15 @@ use super::{NEW, Random};
 use crate::verdict::{self, require};
 use crate::{Broken, Summary};
 
-const STORIES: [fn(&mut Random) -> (Move, Line); 5] = [
+/// It returns the client's line to its successor.
+type Story = fn(&mut Random) -> (Move, Line);
+
+const STORIES: [Story; 6] = [
     equal_calls_pass_a_redirected_one,
     ioredis_reads_its_redirects_in_parts,
     ioredis_stands_still_before_a_redirect,
     a_call_crosses_the_close,
+    redis_rs_cannot_reach_its_stopover,
     a_paced_pipeline_is_sent_again_whole,
 ];
 
@@ -117,6 +121,17 @@ fn a_call_crosses_the_close(random: &mut Random) -> (Move, Line) {
     (it, new)
 }
 
+/// It stands still until its connect has timed out, and then retries by its new map.
+fn redis_rs_cannot_reach_its_stopover(random: &mut Random) -> (Move, Line) {
+    let (mut it, mut old) = Move::begin("redis-rs", false, 1);
+    it.call(&mut old, 1);
+    it.wait(random.random_range(1000..10_000));
+    let (redirects, mut new) = (it.read(&mut old), it.open(NEW));
+    it.keep_calling(&mut new, random.random_range(100..2500));
+    it.follow(&mut new, &redirects);
+    (it, new)
+}
+
 fn resend_unanswered(it: &Move, old: &mut Line, new: &mut Line) {
     new.send(&Vec::from_iter(old.awaited.drain(..).map(|place| (CALL, place))), it.now);
 }
@@ -125,14 +140,17 @@ fn resend_unanswered(it: &Move, old: &mut Line, new: &mut Line) {
 fn a_paced_pipeline_is_sent_again_whole(random: &mut Random) -> (Move, Line) {
     let (mut it, mut old) = Move::at_rest("unheard-of", false, 1);
     it.seal();
-    let amounts = Vec::from_iter((0..random.random_range(70..140)).map(|it| it.to_string()));
+    let amounts = Vec::from_iter((0..random.random_range(40..140)).map(|it| it.to_string()));
     let writes = Vec::from_iter(amounts.iter().map(|amount| ["INCRBY", "paced", amount]));
     for write in &writes {
         old.send(&[(write, None)], it.now);
         it.wait(20);
     }
-    it.wait(5000);
-    let replies = Vec::from_iter(std::iter::from_fn(|| old.next_reply()));
+    let mut replies = Vec::new();
+    while replies.len() < old.awaited.len() && it.now.as_secs() < 20 {
+        replies.extend(std::iter::from_fn(|| old.next_reply()));
+        it.wait(1);
+    }
     let mut new = it.open(NEW);
     if replies.iter().any(|it| it.starts_with("-MOVED")) {
         let before = it.store.clone();

@@ -56,7 +56,7 @@ fn play(seed: u64) -> Summary {
     };
     let (mut gateways, mut store) = ([OLD, NEW].map(gateway), Store::default());
     let is_alike = random.random_bool(0.25);
-    let crowd = Crowd { is_alike, may_be_late: is_alike && random.random_bool(0.2) };
+    let crowd = Crowd { is_alike, may_be_late: is_alike && random.random_bool(0.2), is_fenced: false };
     let mut clients =
         Vec::from_iter((0..random.random_range(1..6)).map(|number| Client::new(number, crowd, random)));
     let purpose = if random.random_bool(0.8) { Purpose::Seal } else { Purpose::Spread };
@@ -90,6 +90,9 @@ fn play(seed: u64) -> Summary {
             is_complete || !hands_over || now < asked + millis(5000),
             "the hand-over takes over 5 s"
         );
+        if is_alike && clients.iter().any(Client::has_had_a_burst_redirected) {
+            clients.iter_mut().for_each(|client| client.crowd.is_fenced = true);
+        }
         let mapped = if now < asked { OLD } else { NEW };
         clients
             .iter_mut()

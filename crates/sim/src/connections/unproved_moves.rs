@@ -1,6 +1,7 @@
 //! Moves in which a gateway lacks a fact that it needs, and so must refuse, redirect or wait.
 
 use ebb_protocol::format::Features;
+use ebb_protocol::guard::Guard;
 
 use super::gateway::Gateway;
 use super::line::{Line, NAMELESS, STOPOVER};
@@ -133,4 +134,40 @@ fn an_inherited_connection_that_has_only_read_may_be_to_a_standby() {
     }
     assert!(is_redirected("node-redis", &[read, write]));
     assert!(!is_redirected("redis-py", &[read, write]), "it would close its writer's connection");
+}
+
+#[test]
+fn an_unknown_librarys_stream_that_resends_its_pilot_keeps_its_other_keys() {
+    let (mut it, mut old) = Move::at_rest("unheard-of", false, 1);
+    it.seal();
+    let mut redirects = Vec::new();
+    while redirects.is_empty() && it.now.as_secs() < 10 {
+        it.call(&mut old, 1);
+        it.wait(20);
+        redirects = it.read(&mut old);
+    }
+    let mut new = it.open(NEW);
+    it.follow(&mut new, &redirects);
+    it.wait(4000);
+    it.read(&mut new);
+    new.send(&[(&["INCR", "other"], None)], it.now);
+    it.wait(1000);
+    assert_eq!(new.next_reply().unwrap(), ":1\r\n");
+}
+
+/// Their order then rests on no fence, which would refuse their calls.
+#[test]
+fn neighbours_with_equal_pilots_take_turns() {
+    for (guard, are_redirected) in [(None, [true, false]), (Some(Guard::EqualPilotsTakeTurns), [true, true])]
+    {
+        Guard::switch_off(guard);
+        let (mut it, first) = Move::at_rest("ioredis", false, 1);
+        let mut lines = [first, it.open(OLD)];
+        it.seal();
+        it.wait(900);
+        lines.iter_mut().for_each(|line| it.call(line, 2));
+        it.wait(200);
+        assert_eq!(lines.map(|mut line| !it.read(&mut line).is_empty()), are_redirected);
+    }
+    Guard::switch_off(None);
 }

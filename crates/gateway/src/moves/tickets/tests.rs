@@ -135,7 +135,8 @@ fn the_end_of_a_split_pipeline_uses_no_ticket_of_its_start() {
     let mut it = Successor { equal_writes: EqualWrites::KeepTheirOrder, ..Successor::new() };
     it.issue(1, false, &[("key", 1); 3]);
     let mut admit = |digest, follows_ticket, is_lone, pause| {
-        (it.loan, it.now) = (Some(Loan { follows_ticket, is_lone }), it.now + pause);
+        (it.loan, it.now) =
+            (Some(Loan { follows_ticket, was_used_after_ticket: 0, is_lone }), it.now + pause);
         it.admit(("key", digest), Way::Plain)
     };
     assert_eq!(admit(1, 0, true, Duration::ZERO), Repeat);
@@ -175,7 +176,7 @@ fn a_pipelined_read_leaves_an_equal_reads_ticket_alone() {
         it.now,
     );
     let admissions = [0, 0, 1].map(|follows_ticket| {
-        it.loan = Some(Loan { follows_ticket, is_lone: false });
+        it.loan = Some(Loan { follows_ticket, was_used_after_ticket: 0, is_lone: false });
         it.admit_any(footprint.clone(), 1, Way::Plain)
     });
     assert_eq!(admissions, [Free, Free, Ticketed]);
@@ -199,5 +200,23 @@ fn the_real_request_is_refused_if_an_equal_one_may_have_used_its_ticket() {
         it.now += LONGEST_SILENCE;
         assert_eq!(it.admit(("key", 1), way), Free);
         assert!(!it.tickets.recent.may_have_tickets(CALLER.hash()));
+    }
+}
+
+#[test]
+fn a_split_pipeline_keeps_its_order_though_another_thread_has_used_its_ticket() {
+    for (was_used_after_ticket, is_lone, end_and_start) in
+        [(0, true, [Repeat, Free]), (0, false, [Free, Overtaken]), (1, false, [Free, Free])]
+    {
+        let mut it = Successor { equal_writes: EqualWrites::KeepTheirOrder, ..Successor::new() };
+        it.issue(1, false, &[("key", 1)]);
+        let mut admit = |digest, loan| {
+            (it.loan, it.run) = (Some(loan), Arc::default());
+            it.admit(("key", digest), Way::Plain)
+        };
+        let resend = Loan { follows_ticket: 1, was_used_after_ticket: 0, is_lone: true };
+        let end = Loan { follows_ticket: 0, was_used_after_ticket, is_lone };
+        assert_eq!(admit(1, resend), Ticketed);
+        assert_eq!([admit(2, end), admit(1, resend)], end_and_start);
     }
 }

@@ -1,0 +1,98 @@
+# Fences, for the moves that tickets can't prove
+
+## The problem
+
+[A ticket](moving-clients-by-facts.md) knows its request only by its words. If a new call has the same words, the successor can't tell which of the two it has run. Timers of 4 s and 500 ms covered that in part.
+Eight other kinds of move had no proof either, and `seal_closes_under_an_unread_redirect` reordered a write of 4 clients in 4.
+
+## The rule
+
+**If an equal call may have used a ticket, the successor refuses all that could be the real request, until its client has run for 4 s.** A pause counts as 1 s at most, so a client that stands still amid its resends finds the fence when it wakes.
+A minute's silence ends it. The answer to an application acknowledges the fence, and a request that gets no answer is refused. This replaces both timers, and the pilots' twins.
+
+| Option | Verdict |
+| --- | --- |
+| Fence the address and slot for 2 s from its first write | The first design. In a mock with six libraries it reordered nothing in 1,800 moves, and each move had errors. With the client frozen for 3 s, redis-rs reordered in 4 of 50. Not built |
+| **Fence only equal requests** | Kept. A request with other words can't be the redirected one, so refusing it proves nothing. Its clock starts at the first equal request, which is never sooner than the slot's. Most of it needs no new letter, so it works before the finalize |
+| 2 s, as in the mock | Rejected on paper. Pilots' twins were refused for 4 s, so a resend after 3 s would have begun to reorder |
+| Count time by the clock | In the simulator, a frozen client's resend runs late by seed 5 (`FencesOutlastPauses`) |
+| Let only a call behind `ASKING` use the ticket of an `ASK` | Built and removed. It spared node-redis some refusals, but reordered the simulator's latecomer, which follows `ASK` without `ASKING` |
+| Doubt every nameless client | Rejected on paper: each `redis-cli` loop would fail in each move. One is doubted once it has sent ahead of a reply, at either gateway |
+
+## Redirects in parts
+
+After its first redirect ioredis sends new calls to its stopover, so one can pass for any later redirect. Those later tickets are now doubted. That alone would fail ordinary clients, so two rules spare them:
+a stream's pilot is a send of one request if there is one within about 2 s of the order, and a doubted stopover's replies wait until its client has a map, so that callers who await them go on at the main port.
+
+At first it waited only 200 ms, and not after a silence. On a loaded machine `former_standby_drops_a_gateway` then had a refusal in 2 runs of 4. We took those for pilots of two calls, without a capture. Three runs of three passed after.
+
+With three or more equal writes, a new call can shift each onto the next one's ticket, which no later refusal mends. So repeats are refused if the client is a stream, or sends ahead and its redirects can't leave in one segment.
+Refusing all repeats would fail every pipeline that raises a counter twice. `ASK` for all but the first would prove the order, but by its source ioredis fails a pipeline whose errors differ.
+
+## Closing
+
+A hand-over closes idle connections, which would hang once the machine is off. A client that only stands still then writes to the closed connection, and resends that call late.
+So the gateway asks the successor whether the last redirected request has come, and keeps the connection until then. It then ends only its own stream, and applies for tickets for what it still reads.
+Fencing every closed connection's address was rejected on paper, since each idle client would wake to errors.
+
+## Frozen redis-rs
+
+We guessed that tickets had already ended this, since redis-rs resends at the unlisted port. A first script agreed, but it had frozen only 6 clients of 25 in time. With all of them frozen, **4 of 90 reordered a write.**
+By the library's source, its connect to the unlisted port times out, and it retries 1.3 s later at the main port, where it had no ticket. That fits a write which ran about 25 places late on its key.
+A stopover's ticket that was overtaken now also fences the main port. In one run after that, none of 40 reordered, which is too few by itself. The simulator has the case too.
+
+## Pipelines that pass for streams
+
+An unknown library may send a whole pipeline again, of which the start has run. Any write could be that start, so this fence refuses all the caller's writes for 2 s, with plain `UNCERTAIN`.
+
+At first every unknown stream got it, and `unrecognized_neighbours_keep_order` failed on that reply. But nobody resends a pipeline whose end is unanswered. So such a pilot now waits for a request behind it, whose reply is held back.
+If the pilot comes within 400 ms, it is a stream's, and no fence is raised.
+
+## A third thread
+
+A pool's third thread can use the ticket of a split pipeline's start. The end then comes over a connection that has carried nothing since that ticket was issued. A lone end gets `ASK`, which puts it behind its start.
+A longer one fences the start's words, but only for lone requests, as resends are. Fencing pipelines too was rejected on paper: a thread's next pipeline often takes another idle connection.
+
+## Three smaller gaps
+
+- A silent successor gets no redirect, even of a read, unless this gateway is itself isolated or slow.
+- For a client that sends ahead, a move counts from the hand-over's start, and not from when its connection was made.
+- A successor that started during the move takes every key for used.
+
+## Counts
+
+`generators/hand_overs` with seeds 21 to 23 made 1,092 moves, with debug builds at a load of up to 320 on 32 cores. **None doubled or reordered a write, and no scan was wrong.** 393 had a failed write, against 272 before the fence at a like load.
+All three runs still fail, since some workers took over 20 s in most moves, and valkey-glide seems to have hung in one. Two reached their time limit in their last move.
+
+| Client, of 84 moves each | With a failed write | Nameless | With RESP2 |
+| --- | --- | --- | --- |
+| redis-py | 8 | 17 | 4 |
+| asyncio | 2 | 17 | |
+| ioredis | 52 | 45 | |
+| ioredis 5 | 49 | | |
+| node-redis | 3 | 9 | 84 |
+| redis-rs | 26 | | |
+| valkey-glide | 77 | | |
+
+ioredis's share rose from 37% to 62%, and glide's from 29% to 92%. We didn't separate the fence's part from the load's, which also caused timeouts.
+
+## Cost
+
+- A client that can't be proved, and repeats the redirected write, gets errors for 4 s where most got them for 500 ms. One that repeats it seldom loses three calls, if they are under a minute apart.
+- A burst of ioredis with no lone send can have its equal calls refused. The simulator's crowds met that in 9 of 3,000 seeds, and its check now allows it. That hides the loss of `EqualPilotsTakeTurns` from random seeds, so a staged test has it.
+- A connection that stays open hangs if its machine then loses power, unless its client has a timeout.
+- Each write notes its caller in one more cell. That wasn't timed.
+
+## What no gateway can tell
+
+In each of these the successor gets the bytes of a client that meant that order, and nothing warns it in time. To refuse both, it would have to refuse ordinary clients after every death or close, or equal calls for good.
+
+- A resend after a broken connection, as when a gateway dies or restarts. An isolated gateway counts as dead: it can reach no successor, and would otherwise keep its clients for good.
+- A frozen client's call that crosses the close, if its resend outruns the old gateway's letter, or the machine is off.
+- An equal call's resend that comes after its client has run for 4 s, or stood still for a minute. A stream of equal calls never shows that its resends are over.
+- The first time that a nameless client ever sends ahead, if that is with an equal call just as it is redirected.
+
+Two more could be refused, but only by failing default clients in most moves. Both follow from the code, and neither was provoked.
+
+- A proxy cuts one segment of redirects, of which three or more are for equal writes of an ioredis that isn't a stream, and an equal call comes in between.
+- A pool's split pipeline ends over 4 s after a third thread has used its start's ticket.
