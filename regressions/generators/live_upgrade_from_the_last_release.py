@@ -6,7 +6,7 @@ EBB_PREVIOUS is the old program. Between the first upgrade and its rollback, the
 one can't read: it stores deadlines, tokens and tables, creates a cluster, shrinks another, loses a watch and hands the clients over.
 In the next three moves the clients are handed over as soon as the first host has changed its program.
 
---brief makes only one of those three, with no hand-over.
+--brief makes only one of those three, with no hand-over. It lets a hand-over refuse calls, if they count at most once and in order.
 With --control the old program is this build with one byte added, so both sides have the same formats. CLIENTS and WAYS may be set.
 """
 
@@ -30,13 +30,22 @@ def note(name, what):
         lab.say(f"{name} {what}"[:400])
 
 
+def is_clean_refusal(report):
+    if "UNCERTAIN" not in report.get("error", "") or report.get("fell"):
+        return False
+    counts = Client(lab.url, 10).insist([("GET", key) for key in report["calls"]], time.monotonic() + 60)
+    return all(int(count or 0) <= calls for count, calls in zip(counts, report["calls"].values()))
+
+
 def listen(name, child):
     for line in child.stdout:
         report = json.loads(line)
-        if "calls" in report:
-            note(name, json.dumps(report | {"calls": None}))
-        else:
+        if "calls" not in report:
             heard[name, report["worker"]] = time.monotonic()
+        elif "--brief" in sys.argv and doing[0].startswith("use") and is_clean_refusal(report):
+            lab.say(f"{name} was refused: {report['error']}")
+        else:
+            note(name, json.dumps(report | {"calls": None}))
 
 
 def probe():
