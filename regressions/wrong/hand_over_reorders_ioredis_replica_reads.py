@@ -8,6 +8,9 @@ from harness import *
 
 CLIENT = """
 const Redis = require("ioredis"), { hostname: host, port, password } = new URL(process.argv[1]);
+// Only a redirect opens a connection to a new primary, and those that load maps make no such check.
+const readyCheck = Redis.prototype._readyCheck;
+if (process.env.LATE_READY) Redis.prototype._readyCheck = function (done) { setTimeout(() => readyCheck.call(this, done), this.options.readOnly ? 0 : 200); };
 const client = new Redis.Cluster([{ host, port: +port }], { scaleReads: process.argv[2], redisOptions: { password } }).on("error", () => {});
 setInterval(async () => {
   const key = `key:${Math.random()}`;

@@ -33,6 +33,10 @@ pub(super) struct Stopover {
 }
 
 impl Stopover {
+    pub fn has_run_out(&self, now: Time) -> bool {
+        self.open.as_ref().is_some_and(|(_, began)| now >= *began + TO_FOLLOW_SURELY)
+    }
+
     /// Only the first is sure to have been the pilot's. If a new call passed for a later one, that is still to come.
     pub fn may_bring_overdue_calls(&self) -> bool {
         self.overdue > 1

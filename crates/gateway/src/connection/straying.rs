@@ -77,10 +77,14 @@ impl<S> Connection<S> {
 
     /// With `scaleReads`, ioredis reads from the replicas that it is shown in a move, in no order with its writes.
     pub(super) fn is_a_scaled_read(&self, request: &Request) -> bool {
+        self.is_a_read_at_a_spare(request) && !self.is_stopping_over()
+    }
+
+    fn is_a_read_at_a_spare(&self, request: &Request) -> bool {
         self.session.reads_from_replicas()
             && self.current_library().stops_over
             && self.follows_redirects()
-            && !(request.may_write() || self.is_stopping_over())
+            && !request.may_write()
     }
 
     /// `None` if it may be served here.
@@ -91,7 +95,10 @@ impl<S> Connection<S> {
         since: Time,
         now: Time,
     ) -> Option<Gate> {
-        if self.is_a_scaled_read(request) {
+        // If `READONLY` went ahead of the pilot, no other ends the stopover, but the main port stops waiting for it.
+        if self.is_a_scaled_read(request)
+            || self.is_a_read_at_a_spare(request) && self.stopover.has_run_out(now)
+        {
             let source = backend.source();
             let (home, myself) = backend.moves(|moves, _| (moves.home_elsewhere(source), moves.myself));
             if let Some(gateway) = home.or(self.side_port.map(|_| myself)) {
