@@ -210,30 +210,49 @@ fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
 
 #[test]
 fn a_start_on_a_damaged_log_deletes_no_table_and_writes_over_no_frame() {
-    let home = Home::new();
-    // A table with a label would be given back to its shard.
-    drop(flush_one_table_with(
-        Options { features: Features::unfinalized(), ..home.options() },
-        Limits::default(),
-    ));
-    let (log, table) = (home.files("log").remove(0), home.files("table").remove(0));
-    let mirror = log.with_extension("mirror");
-    home.lose_manifest_files();
-    for file in [&log, &mirror] {
-        frames_in(&fs::read(file).unwrap()).into_iter().for_each(|frame| flip_two_bits(file, frame.end - 1));
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Table {
+        Unlabelled,
+        Labelled,
+        LabelledAndRepairable,
+        LabelledAndSpoiled,
     }
-    let files = [&log, &mirror, &table].map(|file| fs::read(file).unwrap());
-    let mut running = home.open(TINY);
-    assert_eq!(running.store.state(SHARD).log.last().index, 0);
-    running.store.hold_log(SHARD, false);
-    running.write(SHARD, 1..=1000);
-    running.eventually(|| !log.exists() && !mirror.exists() && !table.exists());
+    use Table::*;
+    for case in [Unlabelled, Labelled, LabelledAndRepairable, LabelledAndSpoiled] {
+        let home = Home::new();
+        let features = if case == Unlabelled { Features::unfinalized() } else { Features::default() };
+        drop(flush_one_table_with(Options { features, ..home.options() }, Limits::default()));
+        let (log, table) = (home.files("log").remove(0), home.files("table").remove(0));
+        let mirror = log.with_extension("mirror");
+        home.lose_manifest_files();
+        for file in [&log, &mirror] {
+            frames_in(&fs::read(file).unwrap())
+                .into_iter()
+                .for_each(|frame| flip_two_bits(file, frame.end - 1));
+        }
+        let sound_table = fs::read(&table).unwrap();
+        match case {
+            LabelledAndRepairable => flip_bit(&table, 100, 0),
+            LabelledAndSpoiled => spoil_table(&table, 100),
+            Unlabelled | Labelled => {}
+        }
+        let files = [&log, &mirror, &table].map(|file| fs::read(file).unwrap());
+        let is_given_back = matches!(case, Labelled | LabelledAndRepairable);
+        let (mut running, last) = (home.open(TINY), if is_given_back { 60 } else { 0 });
+        assert_eq!(running.store.state(SHARD).log.last().index, last, "{case:?}");
+        assert!(!is_given_back || fs::read(&table).unwrap() == sound_table, "{case:?}");
+        running.store.hold_log(SHARD, false);
+        running.write(SHARD, last + 1..=1000);
+        running.eventually(|| !log.exists() && !mirror.exists() && (is_given_back || !table.exists()));
+        running.assert_holds(SHARD, 1..=1000);
 
-    let mut folders = fs::read_dir(home.data().with_file_name(SET_ASIDE)).unwrap();
-    let folder = folders.next().unwrap().unwrap().path();
-    assert!(
-        [log, mirror, table].map(|file| fs::read(folder.join(file.file_name().unwrap())).unwrap()) == files
-    );
+        let mut folders = fs::read_dir(home.data().with_file_name(SET_ASIDE)).unwrap();
+        let folder = folders.next().unwrap().unwrap().path();
+        let kept = [log, mirror, table].map(|file| fs::read(folder.join(file.file_name().unwrap())).ok());
+        // A table that is back in its shard needs no second name.
+        let due = if is_given_back { 2 } else { 3 };
+        assert!(kept[..due] == files.map(Some)[..due], "{case:?}");
+    }
 }
 
 /// Leaves entries 1 to 60 in one table and nowhere else.

@@ -8,7 +8,7 @@
 //! - A recovery gets as far as the first entry that is sound on no disk, and serves every key up to there.
 //! - A bad sector in every table costs nothing.
 //! - If all three copies of a manifest or a split are damaged, a store still serves no wrong value, and a recovery
-//!   gets as far as the first entry that is sound in no log and no table.
+//!   gets as far as the first entry that is sound in no log and no table with a label.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -17,13 +17,14 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ebb_protocol::format::Features;
 use ebb_protocol::log::{Effect, Entry, LogShape, Position};
 use ebb_protocol::recovery::{Survey, best_copy};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::Store;
 use ebb_protocol::{DiskId, MemberId, ShardId};
-use ebb_storage::{DiskStore, Limits};
+use ebb_storage::{DiskStore, Limits, Options};
 use memchr::memmem;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -36,43 +37,84 @@ const MOST_SHARDS: usize = 8;
 
 #[test]
 fn every_entry_that_is_sound_on_any_disk_is_recovered() {
-    holds(0..seeds_or(60), false);
+    holds(0..seeds_or(60), Labels::Always, false);
+}
+
+#[test]
+fn every_entry_that_is_sound_on_any_disk_is_recovered_before_a_finalize() {
+    holds(0..seeds_or(60), Labels::Never, false);
+}
+
+#[test]
+fn every_entry_that_is_sound_on_any_disk_is_recovered_across_a_finalize() {
+    holds(0..seeds_or(60), Labels::FromMidRun, false);
 }
 
 /// See journal/bugs/lost-split-frame-costs-keys.md.
 #[test]
 fn every_sound_entry_is_recovered_with_no_manifest_file() {
-    holds(950..950 + seeds_or(50), true);
+    holds(950..950 + seeds_or(50), Labels::Always, true);
+}
+
+#[test]
+fn every_logged_entry_is_recovered_with_no_manifest_file_before_a_finalize() {
+    holds(950..950 + seeds_or(50), Labels::Never, true);
+}
+
+#[test]
+fn every_logged_entry_is_recovered_with_no_manifest_file_across_a_finalize() {
+    holds(950..950 + seeds_or(50), Labels::FromMidRun, true);
+}
+
+/// When tables get labels, which is once the store's upgrade is finalized.
+#[derive(Clone, Copy, PartialEq)]
+enum Labels {
+    Always,
+    Never,
+    /// Each store learns of it at a step of its own.
+    FromMidRun,
 }
 
 fn seeds_or(usual: u64) -> u64 {
     std::env::var("EBB_STORAGE_SEEDS").map_or(usual, |seeds| seeds.parse().unwrap())
 }
 
-fn holds(seeds: Range<u64>, always_loses_manifests: bool) {
-    let failures =
-        seeds.filter_map(|seed| Some(format!("seed {seed}: {}", run(seed, always_loses_manifests).err()?)));
+fn holds(seeds: Range<u64>, labels: Labels, always_loses_manifests: bool) {
+    let failures = seeds.filter_map(|seed| {
+        Some(format!("seed {seed}: {}", run(seed, labels, always_loses_manifests).err()?))
+    });
     let failures = Vec::from_iter(failures);
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-fn run(seed: u64, always_loses_manifests: bool) -> Result<(), String> {
+fn run(seed: u64, labels: Labels, always_loses_manifests: bool) -> Result<(), String> {
     let random = &mut StdRng::seed_from_u64(seed);
     let segment_bytes = *[8 << 10, 32 << 10, 1 << 20].choose(random).unwrap();
     let limits = Limits { segment_bytes, window_bytes: 8 << 20, ..TINY };
     let homes = [(); 3].map(|()| Home::in_memory());
     let devices = homes.each_ref().map(|home| Device::under(home.data()));
-    let mut stores = homes.each_ref().map(|home| home.open(limits));
+    let features = [(); 3]
+        .map(|()| if labels == Labels::Always { Features::default() } else { Features::unfinalized() });
+    let open = |store: usize| {
+        Running::open(Options { features: features[store].clone(), ..homes[store].options() }, limits)
+            .unwrap()
+    };
+    let mut stores = [0, 1, 2].map(open);
     let disks = stores.each_ref().map(|running| running.store.disk_id());
     let mut history = History::new();
-    for _ in 0..random.random_range(5..70) {
+    let steps = random.random_range(5..70);
+    for step in 0..steps {
+        if labels == Labels::FromMidRun {
+            let finalized = features.iter().zip(steps / 2..).filter(|(_, due)| *due == step);
+            finalized.for_each(|(features, _)| features.commit(Features::default().committed()));
+        }
         history.step(&mut stores, random);
         if random.random_ratio(1, 20) {
             history.sync(&mut stores);
-            let mut homes = homes.iter();
+            let mut numbers = 0..;
             stores = stores.map(|running| {
-                let (kept, home) = (random.random_bool(0.5).then_some(running), homes.next().unwrap());
-                kept.unwrap_or_else(|| home.open(limits))
+                let (kept, store) = (random.random_bool(0.5).then_some(running), numbers.next().unwrap());
+                kept.unwrap_or_else(|| open(store))
             });
         }
         devices.iter().for_each(|device| drop(device.power_cuts()));
@@ -106,13 +148,14 @@ fn run(seed: u64, always_loses_manifests: bool) -> Result<(), String> {
     let left = BTreeSet::from_iter(homes.iter().flat_map(logged_frames));
     let sound = Vec::from_iter(frames.into_iter().filter(|frame| left.contains(frame)).flatten());
 
+    let without_manifests = if labels == Labels::Always { Due::Flushed } else { Due::Logged };
     // The first start may stop before it has synced anything more, and the next must know as much.
     for start in 1..=2 {
-        let mut stores =
-            homes.each_ref().map(|home| open_and_repair(home, limits, start == 1 && !tables.is_empty()));
+        let mut stores = [0, 1, 2]
+            .map(|store| open_and_repair(&homes[store], || open(store), start == 1 && !tables.is_empty()));
         let checked = history.check_witnesses(&stores, disks, is_damaged);
         let checked = checked.and_then(|()| match loses_manifests {
-            true => history.check_recovery(&mut stores, &sound, Due::Flushed).and_then(|()| {
+            true => history.check_recovery(&mut stores, &sound, without_manifests).and_then(|()| {
                 stores.iter_mut().try_for_each(|running| history.check_alone(&mut running.store))
             }),
             false if start == 1 => history.check_recovery(&mut stores, &sound, Due::Flushed),
@@ -126,11 +169,11 @@ fn run(seed: u64, always_loses_manifests: bool) -> Result<(), String> {
 }
 
 /// A note has the store check a table at once, as it would after a read had failed.
-fn open_and_repair(home: &Home, limits: Limits, has_bad_tables: bool) -> Running {
+fn open_and_repair(home: &Home, open: impl FnOnce() -> Running, has_bad_tables: bool) -> Running {
     for table in home.files("table").into_iter().filter(|_| has_bad_tables) {
         fs::write(table.with_extension("suspect"), "").unwrap();
     }
-    let mut running = home.open(limits);
+    let mut running = open();
     // A store that has lost manifests may name tables that are gone.
     running.eventually(|| !home.files("suspect").iter().any(|note| note.with_extension("table").exists()));
     running
@@ -205,7 +248,9 @@ impl Shard {
 /// What a recovery must give. Each includes those before it.
 #[derive(Clone, Copy, PartialEq)]
 enum Due {
-    /// The entries that are sound in some log or table.
+    /// The entries that are sound in some log.
+    Logged,
+    /// Those in tables.
     Flushed,
     /// Their keys.
     Served,
@@ -328,7 +373,12 @@ impl History {
                 |forms: &&Vec<Entry>| forms.iter().any(|it| memmem::find(sound, it.encoded()).is_some());
             let copies =
                 surveys.each_ref().map(|survey| survey.copy_of(id, self.sharding).unwrap_or_default());
-            let due = shard.flushed + shard.entries[shard.flushed..].iter().take_while(is_sound).count();
+            let is_held = |index: &usize| {
+                owed != Due::Logged
+                    || copies.iter().any(|it| it.full && it.log.contains(shard.position(*index)))
+            };
+            let held = (1..=shard.flushed).rfind(is_held).unwrap_or(0);
+            let due = held + shard.entries[held..].iter().take_while(is_sound).count();
             let best = best_copy(&Vec::from_iter((0..).map(MemberId).zip(&copies)));
             if best.log.last() < shard.position(due) {
                 let reached = best.log.last().index;
