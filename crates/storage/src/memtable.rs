@@ -275,6 +275,15 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "changed in memory")]
+    fn a_lookup_does_not_pass_over_a_place_that_leads_to_another_row() {
+        let mut memtable = Memtable::default();
+        memtable.insert([Row::new(8, "other".into(), None), Row::new(9, "key".into(), None)].into_iter());
+        memtable.places.iter_mut().for_each(|place| place.row = 0);
+        memtable.get(9, b"key");
+    }
+
+    #[test]
+    #[should_panic(expected = "changed in memory")]
     fn a_flush_does_not_choose_between_two_rows_of_a_key_whose_place_has_changed() {
         let mut memtable = Memtable::default();
         memtable.insert([Row::new(9, "key".into(), Some("value".into()))].into_iter());

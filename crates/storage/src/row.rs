@@ -73,3 +73,15 @@ pub fn rows_of(entry: &Entry, clock: &mut Option<ClockRecord>) -> impl Iterator<
         Some(Row::new(rank, row.key, row.value))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "changed in memory")]
+    fn a_row_does_not_expire_by_a_deadline_that_has_changed() {
+        let value = |deadline: u64| Some(Value::new("value".into(), deadline.try_into().ok()));
+        Row { value: value(1), ..Row::new(9, "key".into(), value(9)) }.at(5);
+    }
+}
