@@ -71,3 +71,20 @@ A large value is now hashed whole by each read, at about 5 GB/s here. That inclu
 
 `crates/storage/tests/storage/bad_memory.rs` flips a bit before each kind of use, in a process of its own. Ten scripts had made an odd replica by writing to a member's memory, which now ends that member.
 They change its log under fresh checksums instead (`regressions/support/odd.py`), as a bug might. `bad_memory_changes_one_replica` does both.
+
+The tests were later run with the checks switched off, by a local change that skipped a check by its line. With all off, each of the 13 in `bad_memory.rs` failed
+with "it went unnoticed", so none needed mending. Each also failed with just one place's check off:
+
+| Check that was off | Tests of `bad_memory.rs` that failed | Unit tests that failed |
+| --- | --- | --- |
+| A row that a memtable's lookup gives, or passes over | 1 each | |
+| A row in a merge, which scans, flushes, copies, backups and comparisons also use | 5 | 2 |
+| An entry in the backlog | 3 | |
+| A batch that waits for the disk | 1 | |
+| The block cache | 2 | |
+| A memtable's sum, or its order in a flush | None | 1 each |
+| A place that leads to another row, or a row that expires | None | 1 each, which this trial added |
+| The sum of a merge | None | None of the merge's |
+| A row read from a spill file, a row in a mend, or a copy's row that waits for its pace | None | Not run |
+
+So no test is known to need the checks in the last two lines. The primary's overlay wasn't part of this trial.

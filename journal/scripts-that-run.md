@@ -60,6 +60,7 @@ At a016f71e, 60 scripts about tables and upgrades ran once, those of `outage` an
 `sector_stays_bad_in_a_last_copy`. In all, that failed 2 runs of 18, against none of 16 with 0.5.0, which is too few to
 tell the releases apart. Two keys got errors, from a table that the member had newly written and then couldn't read. Our guess
 is that the file system had reused several freed sectors that stay bad, two of them in one stripe of the parity.
+[That was right](bugs/new-table-lands-on-old-bad-sectors.md), and in 24 more runs of each release, both failed twice.
 
 ## A live upgrade from the real 0.5.0
 

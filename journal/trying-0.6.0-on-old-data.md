@@ -48,10 +48,19 @@ This is a reading of the changes since 7852ecfe. It takes format 1 as gone, and 
 
 | Test | What is no longer checked |
 |---|---|
-| `every_entry_that_is_sound_on_any_disk_is_recovered` | It asks more of tables with labels, but no longer loses manifests over tables without. Every upgraded cluster has those. One fixed case in `aside.rs` is left. |
-| `a_start_on_a_damaged_log_deletes_no_table_and_writes_over_no_frame` | Its table is now written only in format 2, so it doesn't check that the damaged log is set aside unchanged beside a table with a label. |
 | The guard `LoneReplicaWaits` | Its successor `SoleVoterWaits` is switched off only for coordinators. Controllers still meet `FoundersFirstDisk`, but nothing shows that this would catch the guard's absence. |
 | The simulator's last look before a destruction | If the operator's observation is stale, it uses a roll call, where the orchestrator uses heartbeats. That is better evidence than the product has. The checks at each destruction are the same. |
+
+**Weaker, and since restored** by a model that hadn't changed them. Neither found a bug.
+
+| Test | What it had lost | What it checks now |
+|---|---|---|
+| `every_entry_that_is_sound_on_any_disk_is_recovered` | It asked more of tables with labels, but no longer lost manifests over tables without. Every upgraded cluster has those. | It is unchanged for tables with labels. Two twins run its seeds in format 2 and across a finalize, and ask what 0.5.0's test asked. They held on 800 seeds each. |
+| `a_start_on_a_damaged_log_deletes_no_table_and_writes_over_no_frame` | Its table was written only in format 2. | It also has a table with a label that is sound, repairable or spoiled. The first two must come back to the shard, and the last be set aside. The log must always be set aside unchanged. It fails if a start does that only beside a table that no shard takes. |
+
+The twins' usual 60 seeds still passed when they were made to demand every flushed entry, so those seeds never lose a manifest that matters.
+Two more tests therefore remove the manifest files in every damaged run. They held on 600 seeds each. With that demand, the one
+in format 2 fails on seeds 958 and 983, as it should.
 
 **As strict, or stricter:**
 

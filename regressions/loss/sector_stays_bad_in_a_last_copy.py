@@ -4,6 +4,8 @@
 One such sector is in each table of one member: among the rows, in the parity, or at the very end. The two other members
 lose their data at the same time. The keys are read once more after the first member has restarted, again as the last copy.
 
+An open bug fails about one run in twelve: journal/bugs/new-table-lands-on-old-bad-sectors.md.
+
 --control spoils no sector. Needs what `sectors.py` does.
 """
 
