@@ -17,7 +17,7 @@ use std::time::Duration;
 use ebb_protocol::Time;
 
 use super::applications::{Application, Doubted, EqualWrites, Redirect, Redirected};
-use super::fences::{Fences, Reach};
+use super::fences::{Fences, LONGEST_SILENCE, Reach};
 use super::letter::DELIVER_WITHIN;
 use super::recent_keys::{Footprint, RecentKeys, Tick};
 
@@ -26,6 +26,8 @@ const AWAITED_FOR: Duration = Duration::from_secs(1);
 pub const KEPT_FOR: Duration = Duration::from_secs(600);
 /// A used ticket orders the requests that come while its own runs, and those that may have been scattered.
 const USED_KEPT_FOR: Duration = Duration::from_secs(4);
+/// A long pipeline's requests must not each renew the fences of a long one's start.
+const RENEW_FENCES_EVERY: Duration = Duration::from_millis(100);
 /// For a stream to show that it is one. Its former gateway holds its later replies back for longer.
 const RESENT_WITHIN: Duration = Duration::from_millis(400);
 /// A pool's pipelines use no void ticket up, and its own client may be gone.
@@ -132,6 +134,11 @@ struct Ticket {
     is_in_doubt: bool,
     /// Of a stopover's: a client that can't connect there sends the request to the main port, at any later time.
     may_stray: bool,
+    /// It is a pool's, so another thread may use it, and the end of its pipeline may come after that.
+    may_be_split: bool,
+    /// Of such a one: the digests of the used tickets that it has replaced.
+    earlier: BTreeSet<u64>,
+    fenced_at: Option<Time>,
     first_refused_a_pipeline_at: Option<Time>,
     issued_at: Time,
     until: Time,
@@ -233,6 +240,10 @@ impl Tickets {
                 is_contested,
                 is_in_doubt,
                 may_stray: is_for_a_stopover && is_granted,
+                may_be_split: equal_writes == EqualWrites::KeepTheirOrder
+                    && !(is_for_a_stopover || may_be_scattered),
+                earlier: BTreeSet::new(),
+                fenced_at: None,
                 first_refused_a_pipeline_at: None,
                 issued_at: now,
                 until: now + KEPT_FOR,
@@ -349,13 +360,18 @@ impl Tickets {
             };
             let reach = Reach::Equal { digest: request.digest, is_at_a_stopover: *is_for_a_stopover };
             // Otherwise it stays, since a scattered call must still find one.
-            if own.is_some() {
-                self.remove(number);
-            } else if is_doubted {
-                self.remove(number);
+            if let Some(own) = own {
+                self.replace(number, own);
+                continue;
+            }
+            if entrant.may_end_the_pipeline_of(number) {
+                self.fence_start(number, now);
+            }
+            if is_doubted {
+                if !self.all[&number].may_be_split {
+                    self.remove(number);
+                }
                 self.raise(entrant.caller, reach, now);
-            } else if request.footprint.is_write && entrant.may_end_the_pipeline_of(number) {
-                self.raise(entrant.caller, Reach::Lone { digest: request.digest }, now);
             }
         }
         match own {
@@ -371,8 +387,9 @@ impl Tickets {
                     self.raise(entrant.caller, entrant.reach(), now);
                 }
                 self.change(own, |ticket| {
+                    let kept_for = if ticket.may_be_split { LONGEST_SILENCE } else { USED_KEPT_FOR };
                     (ticket.state, ticket.until, ticket.is_in_doubt) =
-                        (State::Running(Arc::downgrade(entrant.run)), now + USED_KEPT_FOR, is_in_doubt);
+                        (State::Running(Arc::downgrade(entrant.run)), now + kept_for, is_in_doubt);
                 });
                 Admission::Ticketed
             }
@@ -380,6 +397,40 @@ impl Tickets {
             None if self.is_stopped(entrant, now) || self.refuse(entrant, now) => Admission::Overtaken,
             None => Admission::Free,
         }
+    }
+
+    /// A used ticket gives way to a later one of its connection. A pool's does so only if that one has all its rivals.
+    fn replace(&mut self, used: u64, later: u64) {
+        if self.all[&used].may_be_split {
+            let [its, theirs] = [used, later].map(|it| &self.all[&it].request.footprint);
+            if !(theirs.is_write && its.keys == theirs.keys) {
+                return;
+            }
+            let mut digests = BTreeSet::new();
+            self.all.entry(used).and_modify(|it| {
+                digests = std::mem::take(&mut it.earlier);
+                digests.insert(it.request.digest);
+            });
+            self.all.entry(later).and_modify(|it| {
+                if it.earlier.len() < digests.len() {
+                    std::mem::swap(&mut it.earlier, &mut digests);
+                }
+                it.earlier.extend(digests);
+            });
+        }
+        self.remove(used);
+    }
+
+    /// The end of a used ticket's pipeline may be about to run, so no resend of its start may follow.
+    fn fence_start(&mut self, number: u64, now: Time) {
+        let Ticket { caller, ref request, ref earlier, fenced_at, .. } = self.all[&number];
+        if fenced_at.is_some_and(|at| now < at + RENEW_FENCES_EVERY) {
+            return;
+        }
+        for digest in Vec::from_iter(earlier.iter().copied().chain([request.digest])) {
+            self.raise(caller, Reach::Lone { digest }, now);
+        }
+        self.all.entry(number).and_modify(|it| it.fenced_at = Some(now));
     }
 
     /// By a fence. It then loses any ticket that it has.

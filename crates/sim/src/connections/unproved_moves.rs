@@ -101,7 +101,7 @@ fn a_seal_leaves_ioredis_open_if_it_started_while_its_maps_had_a_spare() {
 }
 
 /// The client's own gateway is the old one. Its first replies on each of these connections come from an earlier process.
-fn first_reply_after_an_upgrade(library: &'static str, earlier: &[&[&str]]) -> String {
+fn upgrade_under(library: &'static str, earlier: &[&[&str]]) -> (Move, Vec<Line>) {
     let (mut it, _) = Move::at_rest(library, false, 1);
     // It made them while that gateway was its own.
     it.gateways[NEW].hear_of(NEW, it.now);
@@ -118,6 +118,11 @@ fn first_reply_after_an_upgrade(library: &'static str, earlier: &[&[&str]]) -> S
     it.wait(10_000);
     it.gateways[NEW].upgrade(it.now);
     it.wait(10_000);
+    (it, lines)
+}
+
+fn first_reply_after_an_upgrade(library: &'static str, earlier: &[&[&str]]) -> String {
+    let (mut it, mut lines) = upgrade_under(library, earlier);
     lines[0].send(&[READ], it.now);
     it.wait(1000);
     lines[0].next_reply().unwrap()
@@ -134,6 +139,39 @@ fn an_inherited_connection_that_has_only_read_may_be_to_a_standby() {
     }
     assert!(is_redirected("node-redis", &[read, write]));
     assert!(!is_redirected("redis-py", &[read, write]), "it would close its writer's connection");
+}
+
+/// Its pipeline is a write and a read of one key, and the network holds up the write.
+#[test]
+#[ignore = "an open bug: README.md"]
+fn a_pools_read_at_a_standby_stays_behind_its_write_though_a_neighbour_writes_there() {
+    let (mut it, mut lines) = upgrade_under("redis-py", &[&["GET", "other"], &["INCR", "other"]]);
+    let mut own = it.open(OLD);
+    lines[0].send(&[READ], it.now);
+    it.wait(1000);
+    let read = lines[0].next_reply().unwrap();
+    it.call(&mut own, 1);
+    it.wait(1000);
+    it.read(&mut own);
+    assert!(read.starts_with('-') || it.counts.is_empty(), "it read {read:?} ahead of {:?}", it.counts);
+}
+
+/// They left in one segment, and it makes a new call after it has read the first.
+#[test]
+#[ignore = "an open bug: README.md"]
+fn ioredis_keeps_the_order_of_three_equal_writes_whose_redirects_a_proxy_cuts() {
+    let (mut it, mut old) = Move::begin("ioredis", false, 1);
+    it.call(&mut old, 3);
+    it.wait(100);
+    let (redirects, mut stopover) = (it.read(&mut old), it.open(STOPOVER));
+    it.follow(&mut stopover, &redirects[..1]);
+    it.call(&mut stopover, 1);
+    it.follow(&mut stopover, &redirects[1..]);
+    stopover.send(&[(&["READONLY"], None)], it.now);
+    it.wait(3000);
+    it.read(&mut stopover);
+    let new = it.open(NEW);
+    crate::verdict::catch(|| it.check(new)).unwrap();
 }
 
 #[test]

@@ -220,3 +220,62 @@ fn a_split_pipeline_keeps_its_order_though_another_thread_has_used_its_ticket() 
         assert_eq!([admit(2, end), admit(1, resend)], end_and_start);
     }
 }
+
+/// Another thread repeats the start of a split pipeline, and so uses its tickets. The end comes after a pause.
+/// Returns what becomes of the start's own resends. Each request of the start is a digest, and whether it writes.
+fn resends_behind_the_end(start: &[(u64, bool)], pause: Duration, end: Loan) -> Vec<Admission> {
+    let mut it = Successor::new();
+    let requests = Vec::from_iter(start.iter().map(|&(digest, is_write)| Redirected {
+        digest,
+        footprint: Footprint { is_write, ..footprint("key") },
+    }));
+    let application = Application {
+        requests: requests.clone(),
+        equal_writes: EqualWrites::KeepTheirOrder,
+        ..Application::question(CALLER)
+    };
+    it.tickets.issue(([10, 0, 0, 1], 1).into(), 1, application, it.now);
+    let send_one_by_one = |it: &mut Successor| {
+        it.loan = Some(Loan { follows_ticket: u64::MAX, was_used_after_ticket: 0, is_lone: true });
+        Vec::from_iter(requests.iter().map(|request| {
+            let admission = it.admit_any(request.footprint.clone(), request.digest, Way::Plain);
+            it.run = Arc::default();
+            admission
+        }))
+    };
+    assert_eq!(send_one_by_one(&mut it), vec![Ticketed; start.len()]);
+    (it.loan, it.now) = (Some(end), it.now + pause);
+    assert_eq!(it.admit(("key", 9), Way::Plain), if end.is_lone { Repeat } else { Free });
+    send_one_by_one(&mut it)
+}
+
+const END: Loan = Loan { follows_ticket: 0, was_used_after_ticket: 0, is_lone: false };
+
+#[test]
+fn a_split_pipeline_keeps_its_order_though_its_end_comes_late() {
+    for pause in [5, 59].map(Duration::from_secs) {
+        assert_eq!(resends_behind_the_end(&[(1, true)], pause, END), [Overtaken]);
+        assert_eq!(resends_behind_the_end(&[(1, true)], pause, Loan { is_lone: true, ..END }), [Free]);
+    }
+}
+
+#[test]
+fn every_write_of_a_split_pipelines_start_stays_ahead_of_its_end() {
+    let start = [(1, true), (2, true), (3, true)];
+    assert_eq!(resends_behind_the_end(&start, Duration::ZERO, END), [Overtaken; 3]);
+}
+
+#[test]
+fn every_read_of_a_split_pipelines_start_stays_ahead_of_its_end() {
+    assert_eq!(resends_behind_the_end(&[(1, false)], Duration::ZERO, END), [Overtaken]);
+    let start = [(1, false), (2, true), (3, false)];
+    assert_eq!(resends_behind_the_end(&start, Duration::ZERO, END), [Overtaken; 3]);
+}
+
+#[test]
+fn a_pipeline_raises_no_fence_if_its_connection_was_made_or_used_after_the_tickets() {
+    for next in [Loan { follows_ticket: 3, ..END }, Loan { was_used_after_ticket: 3, ..END }] {
+        let start = [(1, false), (2, true), (3, true)];
+        assert_eq!(resends_behind_the_end(&start, Duration::from_secs(5), next), [Free; 3]);
+    }
+}
