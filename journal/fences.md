@@ -53,6 +53,18 @@ If the pilot comes within 400 ms, it is a stream's, and no fence is raised.
 A pool's third thread can use the ticket of a split pipeline's start. The end then comes over a connection that has carried nothing since that ticket was issued. A lone end gets `ASK`, which puts it behind its start.
 A longer one fences the start's words, but only for lone requests, as resends are. Fencing pipelines too was rejected on paper: a thread's next pipeline often takes another idle connection.
 
+That rule had three holes, which a second attempt provoked in the core. We had foreseen only the first.
+
+| Hole | What ran behind the end | Now |
+| --- | --- | --- |
+| A used ticket was forgotten after 4 s | The start, if the end came 5 s late | A pool's is kept for a minute, as a fence is |
+| A used ticket gave way to the next one on its key | Two of a start's three writes | The next one inherits its digest. It replaces only tickets with the same keys, and only if it writes |
+| Only writes were fenced | A read of the start, which then saw the end's write | Reads are fenced too |
+
+We had guessed that refusing a late end would fail default clients in most moves. But the fence needs a connection that is older than the ticket and has carried nothing since, so each connection raises it once at most.
+Keeping every used ticket was rejected on paper, since a long pipeline on one key would cost the square of its length. So was fencing the whole key, which would refuse calls that can't be resends.
+The ten minutes of an unused ticket would keep the caller's requests behind the tickets' lock for that long. No real client was run against this change, so its added errors are uncounted.
+
 ## Three smaller gaps
 
 - A silent successor gets no redirect, even of a read, unless this gateway is itself isolated or slow.
@@ -90,9 +102,41 @@ In each of these the successor gets the bytes of a client that meant that order,
 - A resend after a broken connection, as when a gateway dies or restarts. An isolated gateway counts as dead: it can reach no successor, and would otherwise keep its clients for good.
 - A frozen client's call that crosses the close, if its resend outruns the old gateway's letter, or the machine is off.
 - An equal call's resend that comes after its client has run for 4 s, or stood still for a minute. A stream of equal calls never shows that its resends are over.
-- The first time that a nameless client ever sends ahead, if that is with an equal call just as it is redirected.
+- A split pipeline's end that comes over a minute after a third thread has used its start's ticket. It looks like any idle connection's next pipeline, so the ticket would have to be kept for good.
 
-Two more could be refused, but only by failing default clients in most moves. Both follow from the code, and neither was provoked.
+The first two rest on a choice as well. An isolated gateway could refuse its clients for good, and a sealed one could leave idle connections open. Either ends in a broken connection once the machine stops, which is the first case again.
 
-- A proxy cuts one segment of redirects, of which three or more are for equal writes of an ioredis that isn't a stream, and an equal call comes in between.
-- A pool's split pipeline ends over 4 s after a third thread has used its start's ticket.
+## Open bugs
+
+A gateway could refuse in each of these, for a limited time, so none is impossible. But it would also fail an ordinary client that sends the same bytes. Each has an ignored test in `connections/unproved_moves.rs`, which was seen to fail.
+
+### A proxy cuts ioredis's redirects
+
+Three equal writes of an ioredis that isn't a stream are redirected in one segment. A proxy cuts that, and the client makes an equal call after the first redirect. The stopover gets the first, the new one and the second, and runs them on the three tickets.
+In the test the new call ran ahead of the second. An ordinary burst of three sends the same bytes, and the difference shows only with a fourth request, after the harm.
+
+| Attempt | Result |
+| --- | --- |
+| Refuse repeats if the client is a stream, or sends ahead and its redirects need two segments | The first attempt, and kept. It trusts a segment to arrive whole |
+| Refuse them whenever three or more are redirected together | Built and removed. The test passed, but `callers_that_await_their_equal_calls_get_no_error_from_a_stopovers_fence` failed. Any pipeline that raises a counter three times would fail in each move |
+| The same, only for a client that has sent ahead | Built and removed. The test still failed, since a first burst looks like a pipeline |
+| Hold the later ones until the client has a map | On paper. The rest of the redirects can come later still |
+| `ASK` for the whole burst, so that resends are marked | Not built, and the likeliest way. A client that only sends bursts would need something else to move it |
+
+### A pool reads at a standby
+
+A redis-py has kept a map of 0.4.0, and reads at its standby. Another at its address has stayed at that gateway, and writes. In the test a read was served ahead of the write before it in its pipeline.
+One client that has stayed there, and reads and writes over two connections, sends the same bytes.
+
+| Attempt | Result |
+| --- | --- |
+| Redirect an inherited connection that has only read, unless its pool's address writes there | The first attempt, and kept |
+| Redirect it even then | Built and removed. The test passed, but it redirects the one client's reader too, which `an_inherited_connection_that_has_only_read_may_be_to_a_standby` forbids. That client would close its writer's connection and resend, so a reorder would become a doubled write |
+| Refuse its reads | On paper. An error makes redis-py load no map, so every client that has stayed at a former gateway would fail for good after an upgrade |
+| Tell by the port | On paper. 0.4.0 named standbys by their side ports too |
+| Hand the whole address over after an upgrade | Not built, and the likeliest way. A hand-over moves pools safely, but an upgrade would then move clients |
+
+### A nameless client first sends ahead
+
+It has awaited every reply. It then makes an equal call at the successor, before it follows its redirect. In the test the two swapped. A `redis-cli` loop that follows its redirect and goes on sends the same bytes.
+We first listed this as what no gateway can tell. But doubting every nameless client would end it, at the price of 4 s of errors for each such loop in each move. That was rejected on paper, twice, and never built.

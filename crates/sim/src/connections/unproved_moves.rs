@@ -174,6 +174,19 @@ fn ioredis_keeps_the_order_of_three_equal_writes_whose_redirects_a_proxy_cuts() 
     crate::verdict::catch(|| it.check(new)).unwrap();
 }
 
+/// It has awaited every reply until then, as `redis-cli` does.
+#[test]
+#[ignore = "an open bug: README.md"]
+fn a_nameless_client_keeps_its_order_if_it_first_sends_ahead_as_it_is_redirected() {
+    let (mut it, mut old) = Move::begin(NAMELESS, false, 1);
+    it.call(&mut old, 1);
+    it.wait(200);
+    let (redirects, mut new) = (it.read(&mut old), it.open(NEW));
+    it.keep_calling(&mut new, 100);
+    it.follow(&mut new, &redirects);
+    crate::verdict::catch(|| it.check(new)).unwrap();
+}
+
 #[test]
 fn an_unknown_librarys_stream_that_resends_its_pilot_keeps_its_other_keys() {
     let (mut it, mut old) = Move::at_rest("unheard-of", false, 1);
