@@ -50,7 +50,7 @@ impl ReadBackForecast {
 }
 
 #[test]
-#[ignore = "an open bug: README.md"]
+#[ignore = "an open bug: docs/known-issues.md"]
 fn a_dry_run_allows_for_a_disk_whose_reads_and_writes_share_a_limit() {
     // The scrub measured the whole limit, since nothing was being written then.
     let (limit, copied, read_back) = (100 << 20, 2 << 30, 3 << 30);

@@ -732,7 +732,7 @@ fn disks_that_take_three_times_as_long_as_busy_others_are_sidelined_only_as_a_zo
 }
 
 #[test]
-#[ignore = "an open bug: README.md"]
+#[ignore = "an open bug: docs/known-issues.md"]
 fn a_zone_that_turns_slow_while_every_pod_restarts_is_sidelined() {
     let mut cluster = loaded(&[6, 6, 6, 6, 3], MIB);
     cluster.run_for(seconds(10));

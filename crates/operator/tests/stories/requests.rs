@@ -50,7 +50,7 @@ fn a_pause_reaches_the_coordinators_without_the_operator_and_a_resumption_does_n
 
 /// The command exits 1. See journal/bugs/unsaved-cancel-is-lost.md.
 #[test]
-#[ignore = "an open bug: README.md"]
+#[ignore = "an open bug: docs/known-issues.md"]
 fn a_cancel_that_only_the_store_had_holds_the_shrink() {
     let mut model = Model::cluster("members: 15, shards: 1024");
     let before = model.members();

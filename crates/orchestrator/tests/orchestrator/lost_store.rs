@@ -253,7 +253,7 @@ fn is_restored_without(left_out: usize) -> bool {
 }
 
 #[test]
-#[ignore = "an open bug: README.md"]
+#[ignore = "an open bug: docs/known-issues.md"]
 fn a_restored_cluster_runs_though_a_host_with_only_its_successor_rejoins_first() {
     assert!(is_restored_without(0));
     assert!(is_restored_without(1), "the successor has the name");

@@ -291,7 +291,7 @@ fn a_restarted_list_runs_no_request_again_and_takes_up_no_row_that_was_left() {
 }
 
 #[test]
-#[ignore = "an open bug: README.md"]
+#[ignore = "an open bug: docs/known-issues.md"]
 fn long_after_its_restart_a_list_takes_a_first_write_that_a_failover_left_in_doubt() {
     let mut primary = Primary::new();
     let position = Position { epoch: 1, index: 1 };
@@ -303,7 +303,7 @@ fn long_after_its_restart_a_list_takes_a_first_write_that_a_failover_left_in_dou
 }
 
 #[test]
-#[ignore = "an open bug: README.md"]
+#[ignore = "an open bug: docs/known-issues.md"]
 fn a_gateway_whose_clock_is_far_ahead_evicts_no_live_ones_receipt() {
     let (mut primary, live) = (Primary::new(), 1..=SESSIONS as u64);
     live.clone().for_each(|gateway| _ = primary.run(stamp(gateway, 1, 0), reply(OK)));

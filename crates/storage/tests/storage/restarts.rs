@@ -180,7 +180,7 @@ fn home_with_a_spilled_log() -> Home {
 }
 
 #[test]
-#[ignore = "an open bug: README.md"]
+#[ignore = "an open bug: docs/known-issues.md"]
 fn a_replica_with_a_spilled_log_counts_as_a_copy_from_the_start() {
     assert!(!home_with_a_spilled_log().open(TINY).store.state(SHARD).log_only);
 }
