@@ -1,4 +1,4 @@
-# Three seeds in which the simulator asked too much
+# Seeds in which the simulator asked too much
 
 **Found by** the simulator at 689a3edf, which a model ran.
 
@@ -19,3 +19,9 @@ The check is unchanged, since there was no time to test a rule that is as strict
 A cluster of three members was still being created, and had no shards. Host b-1 was in maintenance and cut off, and was called safe to stop, though that leaves two zones. By the code, a member that is down and has no replica counts as replaced if no shard is short of copies, which is true of no shards at all.
 
 Stopping that host loses nothing, but the creation waits for it. Neither the rule nor the check was changed. The seed fails at 6f9c3e53 too. `a_new_clusters_third_zone_is_not_spared_while_its_member_is_cut_off` is expected to fail.
+
+## A database that was rightly called down (270123746)
+
+A later sweep of 50,000 seeds failed in one: "for 9 s, status has wrongly said that the database is down". The first guess was a report that lagged. It wasn't. Three of the five coordinators lost power seven times in those 9 s. At each of the seven questions, those three were off or followed no leader, so `status` was right.
+
+The check took the database to be up whenever some member believed that it led. A leader believes so for up to 2 s after its majority has gone, and member 1 was elected again between the questions. The check now asks for a leader that a majority follows. The seed then passes, and a `status` that is made to say "down" always is still caught, in 33 seeds of 40.

@@ -305,9 +305,16 @@ impl World {
             && self.checks.voters.len() == spec.coordinators as usize
     }
 
+    /// A leader goes on for a moment after it has lost its majority, but can decide nothing.
     fn is_led(&self) -> bool {
-        let seats = self.members.values().filter_map(|member| member.awake()?.seat.as_ref());
-        seats.into_iter().any(|seat| seat.core.serving_term().is_some())
+        let core = |id: &MemberId| Some(&self.members.get(id)?.awake()?.seat.as_ref()?.core);
+        let voters = &self.checks.voters;
+        self.members.keys().filter(|id| core(id).is_some_and(|it| it.serving_term().is_some())).any(
+            |leader| {
+                2 * voters.iter().filter_map(core).filter(|it| it.leader() == Some(*leader)).count()
+                    > voters.len()
+            },
+        )
     }
 
     fn has_lost_a_disk(&self) -> bool {
