@@ -1,7 +1,7 @@
 //! Leavers that must stay after all, because so many other members are down that the cluster can't serve without them.
 //!
-//! A leaver has no weight in a lease, and a verified one stands in for nobody. Once they are back, the usual choice of
-//! leavers takes the members that are down instead.
+//! A leaver has no weight in a lease, and one that has passed a proof stands in for nobody. Once they are back, the
+//! usual choice of leavers takes the members that are down instead.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -39,8 +39,16 @@ fn needed_after(world: &World, wait: Duration, last_stage: Stage) -> BTreeSet<Me
     if has_leases_with(&BTreeSet::new()) || !has_leases_with(&needed) {
         needed.clear();
     }
-    let usable = present().filter(|it| is_live(it) && it.stage != Some(Stage::Verified));
+    let usable = present().filter(|it| is_live(it) && !may_be_proved(it));
     let zones = BTreeSet::from_iter(usable.map(Member::zone));
     needed.extend(ids(able().filter(|it| zones.len() < COPIES && !zones.contains(it.zone()))));
     needed
+}
+
+/// The coordinators commit a proof before the ledger records it, and a pause or a crash can come between the two.
+fn may_be_proved(member: &Member) -> bool {
+    match member.stage {
+        Some(Stage::Drained) => member.view.is_some_and(|view| view.replicas == 0),
+        stage => stage == Some(Stage::Verified),
+    }
 }
