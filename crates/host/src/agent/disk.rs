@@ -62,7 +62,11 @@ fn look(agent: &Agent, last: DiskReport, with_trial: bool) -> Result<DiskReport>
     let harmless = [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE, Errno::NOMEM];
     let is_fault = |error: &io::Error| Errno::from_io_error(error).is_none_or(|it| !harmless.contains(&it));
     let fault = takes_writes(&volumes, with_trial).err().filter(is_fault).map(|error| error.to_string());
-    let memory = agent.ports.memory.of_host(&agent.dir.0)?;
+    // The host's own folder may be on the disk that has failed.
+    let memory = match agent.ports.memory.of_host(&agent.dir.0) {
+        Err(_) if fault.is_some() => return Ok(DiskReport { fault, ..last }),
+        memory => memory?,
+    };
     let measured = SpaceMeter::new(&volumes, &memory).measure();
     let (space, members) = if fault.is_some() { measured.unwrap_or_default() } else { measured? };
     let held =
