@@ -6,6 +6,10 @@
 
 **Cause.** Directories now have a checksum, and a damaged one is dropped whole.
 
-**Open.** No fix was tried, for lack of time. Its addresses could still be dialled. We kept the checksum, since without it a flip could make every coordinator give up its log.
+**Fix.** The agent keeps a second copy beside the file, writes that first, and restores the file from it as it starts.
 
-**Test.** The script `one_bit_in_an_address_stops_writes`, which is expected to fail.
+**Rejected.** Dialling the addresses in the damaged file. That covers a flip in an address, but not one in a brace, a bad sector or the users. The checksum stays, since without it a flip could make every coordinator give up its log.
+
+**Cost.** One more small synced write for each change of a directory, off any request's path.
+
+**Tests.** `a_damaged_directory_is_replaced_by_its_spare_and_never_believed`, and the script `one_bit_in_an_address_stops_writes`.

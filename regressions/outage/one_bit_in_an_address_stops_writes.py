@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """One bit flips in one member's address, in one host's list. That host reboots while the orchestrator is down.
 
 Members restart without the orchestrator, and its member has the other's right address, so the three zones must take writes.

@@ -87,6 +87,11 @@ impl Directory {
     pub fn copy_in(memory: &Path, file: &Path) -> PathBuf {
         memory.join(file.file_name().unwrap_or_default())
     }
+
+    /// The file's second copy on disk, which stands in for it if it is damaged.
+    pub fn spare_of(file: &Path) -> PathBuf {
+        file.with_extension("spare")
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -35,16 +35,21 @@ fn cluster_of(path: &Path) -> Option<ClusterId> {
 }
 
 fn read(path: PathBuf) -> Option<(ClusterId, Directory)> {
-    let json = fs::read(&path).ok().filter(|json| !checked::is_damaged(json))?;
-    Some((cluster_of(&path)?, serde_json::from_slice(&json).ok()?))
+    Some((cluster_of(&path)?, read_one(&path).or_else(|| read_one(&Directory::spare_of(&path)))?))
+}
+
+fn read_one(path: &Path) -> Option<Directory> {
+    serde_json::from_slice(&fs::read(path).ok().filter(|json| !checked::is_damaged(json))?).ok()
 }
 
 fn encode(directory: &Directory) -> Vec<u8> {
     checked::with_checksum(&serde_json::to_vec_pretty(directory).expect("its keys are names and numbers"))
 }
 
+/// The spare is written first, so it is never the older of the two.
 fn save(path: &Path, directory: &Directory) -> Result<()> {
-    files::save(path, &encode(directory))
+    let json = encode(directory);
+    [&Directory::spare_of(path), path].into_iter().try_for_each(|path| files::save(path, &json))
 }
 
 fn booted(now: Timestamp) -> Option<(String, Duration)> {
@@ -64,8 +69,8 @@ impl Directories {
         let directories = Directories { host, memory, saver };
         for (id, left) in directories.left() {
             let path = directories.host.directory(id);
-            if on_disk.get(&id) != Some(&left) || !fs::read(&path).is_ok_and(|it| checked::has_checksum(&it))
-            {
+            let (copies, json) = ([Directory::spare_of(&path), path.clone()], encode(&left));
+            if !copies.iter().all(|copy| fs::read(copy).is_ok_and(|it| it == json)) {
                 directories.saver.save(path, Some(left));
             }
         }
@@ -95,16 +100,22 @@ impl Directories {
             // An old copy would hide the file on disk.
             let _ = fs::remove_file(copy);
         }
+        if directory.is_none() {
+            self.saver.save(Directory::spare_of(&on_disk), None);
+        }
         self.saver.save(on_disk, directory);
     }
 }
 
 #[test]
-fn a_damaged_directory_is_not_published_again() {
+fn a_damaged_directory_is_replaced_by_its_spare_and_never_believed() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("1.json");
     save(&path, &Directory::default()).unwrap();
-    assert_eq!(read(path.clone()), Some((ClusterId(1), Directory::default())));
-    fs::write(&path, fs::read_to_string(&path).unwrap().replace("\"lineage\": 0", "\"lineage\": 1")).unwrap();
+    let damaged = fs::read_to_string(&path).unwrap().replace("\"lineage\": 0", "\"lineage\": 1");
+    for copy in [path.clone(), Directory::spare_of(&path)] {
+        assert_eq!(read(path.clone()), Some((ClusterId(1), Directory::default())));
+        fs::write(copy, &damaged).unwrap();
+    }
     assert_eq!(read(path), None);
 }
