@@ -6,6 +6,9 @@
 
 **Cause.** A controller now [checks a laptop's word](laptop-of-a-trial-deposes-the-original.md) with the others, which refuse its old key. So it goes on leading, and the laptop takes turns between two leaders. Going by the code, a partition would do the same.
 
-**Open.** No fix was tried, for lack of time. A client could stay with a leader that lists controllers. We kept the check, since the old bug needed no mistake and stopped every controller.
+**Fix.** The rebuilt controller lists no others, so a client can tell it from a group's leader. A client that knows of a group never leaves its leader for such a controller, and gives the group a second to answer first.
+The script then had 103 right answers of 103, against 20.
 
-**Test.** The script `rebuilt_controller_answers_a_laptop`, which is expected to fail.
+**Cost.** If all the controllers' machines were lost and are silent, each command of a laptop takes a second longer, until it runs `ebb connect` or a second controller joins. The rebuilt controller still believes that it leads, but no host follows it, and the keepers refuse it.
+
+**Test.** The script `rebuilt_controller_answers_a_laptop`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """The first of three controllers loses its machine, and is rebuilt from a `recovery` file of before `ebb ca --rotate`.
 
 The other two lead throughout, and a laptop knows all three. Its commands must work, and get no answer from the empty store.

@@ -14,13 +14,15 @@ use std::{
 };
 
 use ebb_protocol::Lineage;
-use tokio::{sync::watch, task::AbortHandle, time::sleep};
+use tokio::{sync::watch, task::AbortHandle, time::sleep, time::timeout};
 
 use super::link::{Link, Location};
 use super::transport::{Answer, decode, exchange};
 use crate::{CONTROLLER_PATH, ControllerCall, ControllerList, Error, ErrorKind, LONG_POLL, Login, Result};
 
 const RETRY: Duration = Duration::from_millis(200);
+/// How long the known controllers have to answer, before the client follows one that knows nothing of them.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Knowledge {
@@ -45,6 +47,15 @@ impl Knowledge {
             (self.lineage, self.leader) = (lineage, None);
         }
         is_news
+    }
+
+    fn is_led_by_a_group(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.address.is_some())
+    }
+
+    fn are_all_down_but(&self, link: &Link) -> bool {
+        let mut locations = self.controllers.iter().copied().map(Location::from);
+        locations.all(|it| it == *link.location || self.down.contains_key(&it))
     }
 }
 
@@ -181,6 +192,16 @@ impl Shared {
                 self.knowledge.send_if_modified(|it| !std::mem::replace(&mut it.has_met_earlier, true));
                 sleep(RETRY).await;
                 continue;
+            }
+            // A controller that was rebuilt alone lists no others, and its group may be leading without it.
+            if answer.body.is_ok() && answer.controllers.is_empty() {
+                address = None;
+                let is_settled = |it: &Knowledge| it.is_led_by_a_group() || it.are_all_down_but(&link);
+                let _ = timeout(HEAD_START, news.wait_for(is_settled)).await;
+                if news.borrow().is_led_by_a_group() {
+                    let _ = news.wait_for(|it| !it.is_led_by_a_group()).await;
+                    continue;
+                }
             }
             self.note(&link, &answer);
             match answer.body {
