@@ -17,7 +17,9 @@ would have let `kubectl` return when the pods went, before the volumes and the c
 **Rolling maintenance** runs in the `ebb` command, since the user's program has to run where the user's keys are. It finds its batches by halving a zone until a dry run is accepted, so it has no rule of its own. `ssh HOST reboot` returns while the host is still up, so the first version would have unsealed a gateway that was about to die. It now goes on only once each host shows a new boot, or has run on for 8 s.
 
 Those 8 s are a guess, and no fact can replace it: a command that does nothing and one that sets a reboot for a minute later leave the same history until that minute is up. Only its author knows, and says so with `--reboots`, which waits for each new boot.
-As the default it would hang every command that reboots only when needed. Without it, the run stops once a host that was done shows a new boot, so a late reboot meets few batches and not all of them.
+As the default it would hang every command that reboots only when needed. Without it, the run stopped once a host that was done showed a new boot, so a late reboot met few batches and not all of them.
+
+That still left the guess as the default, and a reboot that came 20 s late met clients. So 0.6.0 has no default. The caller gives `--reboots` or `--no-late-reboots`. The 8 s stay under the second, for `needs-restart && reboot`. Having no default breaks scripts which gave neither, but they stop at once, with a message and before any host is touched.
 
 **What an independent test found.**
 

@@ -105,7 +105,7 @@ with Lab() as lab:
     )
 
     reboot = "true" if control else '"$0" --home "$1" chaos down $EBB_HOST && "$0" --home "$1" chaos revive $EBB_HOST'
-    lab.ebb("maintenance", "--all", "--rolling", "--", "sh", "-c", reboot, EBB, lab.home)
+    lab.ebb("maintenance", "--all", "--rolling", "--no-late-reboots", "--", "sh", "-c", reboot, EBB, lab.home)
     copied = sum(status["drain"]["bytesMoved"] for status in lab.json("wait", "--all")) - moved
     lab.expect(not copied, "the reboots copy nothing")
     stop.set()

@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open, and journal/safe-to-stop.md says why.
 """A host must be safe to stop when the reboot comes that its rolling maintenance's command has set for 20 s later.
 
-With `--control` the run is told of it, by `--reboots`.
+Only the caller knows of that reboot, so a run that isn't told either way must touch no host. `--control` tells it at once.
 """
 
 from harness import *
@@ -10,7 +9,11 @@ from harness import *
 with Lab() as lab:
     lab.ebb("up", "--hosts", "a=1,b=1,c=1,d=1,e=1")
     lab.create(members=5, shards=8)
-    flags, order = ["--reboots"] * ("--control" in sys.argv), lab.root / "reboot"
+    order = lab.root / "reboot"
+    if "--control" not in sys.argv:
+        untold = lab.ebb("maintenance", "a-1", "--rolling", "--", "touch", order, check=False)
+        lab.expect(untold.returncode and "--reboots" in untold.stderr and not order.exists(), "it asks for a flag")
+    flags = ["--reboots"]
     run = threading.Thread(target=lab.ebb, args=["maintenance", "a-1", "--rolling", *flags, "--", "touch", order])
     run.start()
     assert lab.until(order.exists, 30)

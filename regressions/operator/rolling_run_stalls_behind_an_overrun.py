@@ -13,7 +13,9 @@ with Lab() as lab:
     time.sleep(5)
     if "--control" in sys.argv:
         lab.ebb("maintenance", "a-1", "--for", "0s")
-    done = lab.ebb("maintenance", "a-1", "b-1", "--rolling", "--for", "25s", "--", "true", check=False)
+    done = lab.ebb(
+        "maintenance", "a-1", "b-1", "--rolling", "--no-late-reboots", "--for", "25s", "--", "true", check=False
+    )
     lab.say(done.stderr)
     lab.expect(done.returncode in (0, 3), "the run ends, or is refused")
     lab.figure = f"the run exited {done.returncode}"

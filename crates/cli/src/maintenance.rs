@@ -42,6 +42,9 @@ pub struct Options {
     /// COMMAND has each host restart, now or later, so none is done until it has
     #[arg(long, requires = "rolling")]
     reboots: bool,
+    /// COMMAND restarts no host, or does so at once, so one that runs on is done
+    #[arg(long, requires = "rolling", conflicts_with = "reboots")]
+    no_late_reboots: bool,
     #[command(flatten)]
     pub mode: DryRun,
     #[arg(last = true, requires = "rolling")]
@@ -61,6 +64,14 @@ type Boots = BTreeMap<String, Option<Uid>>;
 pub async fn roll(client: &Client, options: Options, format: Format) -> Result<()> {
     let period = options.period.map_or(USUAL_PERIOD, |period| period.0);
     ensure!(!period.is_zero(), ebb_api::Error::invalid("with --rolling, --for must be more than 0s"));
+    // A command that does nothing looks just like one that sets a reboot for later.
+    ensure!(
+        options.reboots || options.no_late_reboots || options.mode.dry_run,
+        ebb_api::Error::invalid(
+            "say whether your command restarts the hosts: give --reboots if it restarts each, now or later, or \
+             --no-late-reboots if it restarts none, or some at once"
+        )
+    );
     let mut hosts = client.hosts().await?;
     match options.all {
         true => hosts.retain(|host| !host.retiring),
@@ -208,7 +219,7 @@ async fn boots(client: &Client, done: &Boots, limit: Duration) -> Result<Boots> 
     .await?;
     match done.iter().find(|(name, boot)| boots.get(*name).is_some_and(|now| now != *boot)) {
         Some((name, _)) => {
-            bail!("{name} restarted after its turn; if your command does that, add `--reboots`")
+            bail!("{name} restarted after its turn; if your command does that, give `--reboots`")
         }
         None => Ok(boots),
     }

@@ -90,7 +90,7 @@ fn a_host_stays_safe_to_stop_after_its_maintenance_runs_out_until_it_restarts() 
     ebb.ok("wait --hosts a-1 b-1 --timeout 20s");
 
     // Those two may go down at any time, so a third can't be spared.
-    assert!(ebb.fails(3, "maintenance c-1 --rolling -- true").contains("a-1 b-1 --for 0s"));
+    assert!(ebb.fails(3, "maintenance c-1 --rolling --no-late-reboots -- true").contains("a-1 b-1 --for 0s"));
     ebb.ok("maintenance c-1 --for 10m");
     assert!(ebb.fails(4, "wait --hosts c-1 --timeout 8s").contains("zones a, b, c"));
     ebb.ok("maintenance c-1 --for 0s");
@@ -119,7 +119,7 @@ fn a_rolling_maintenance_restarts_every_host_copies_nothing_and_stops_at_a_failu
         log.display()
     );
     std::fs::write(&script, format!("[ $EBB_HOST != $1 ] && {steps}")).unwrap();
-    let roll = format!("maintenance --all --rolling -- sh {}", script.display());
+    let roll = format!("maintenance --all --rolling --no-late-reboots -- sh {}", script.display());
 
     ebb.ok(&format!("{roll} none"));
     assert_eq!(std::fs::read_to_string(&log).unwrap(), "a-1\na-2\nb-1\nb-2\nc-1\nc-2\n");
@@ -137,7 +137,10 @@ fn a_rolling_maintenance_does_not_take_a_host_for_done_that_is_about_to_go_down(
     let (script, home) = (ebb.home().join("reboot"), ebb.home().display());
     let down = format!("'{}' --home '{home}' chaos down $EBB_HOST", env!("CARGO_BIN_EXE_ebb"));
     std::fs::write(&script, format!("(sleep 1; {down}) > /dev/null 2>&1 &")).unwrap();
-    let said = ebb.fails(1, &format!("maintenance a-1 a-2 --for 10s --rolling -- sh {}", script.display()));
+    let said = ebb.fails(
+        1,
+        &format!("maintenance a-1 a-2 --for 10s --rolling --no-late-reboots -- sh {}", script.display()),
+    );
     assert!(said.contains("a-1 isn't ready") && said.contains("their turn: a-2"), "{said}");
 }
 
@@ -156,7 +159,7 @@ fn a_rolling_maintenance_stops_if_a_host_restarts_after_its_turn() {
     let ebb = Ebb::up_with("a=1,b=1,c=1,d=1,e=1");
     ebb.create("db", "members: 5, shards: 8");
     let late = rebooting(&ebb, "[ $EBB_HOST = b-1 ]", "a-1 b-1");
-    let said = ebb.fails(1, &format!("maintenance a-1 b-1 c-1 --rolling -- {late}"));
+    let said = ebb.fails(1, &format!("maintenance a-1 b-1 c-1 --rolling --no-late-reboots -- {late}"));
     assert!(said.contains("a-1 restarted after its turn") && said.contains("their turn: c-1"), "{said}");
 }
 
