@@ -29,6 +29,7 @@ mod peers;
 pub mod read_back;
 pub mod recovery;
 mod routes;
+pub mod seniority;
 pub mod sharding;
 pub mod slots;
 pub mod store;
