@@ -10,4 +10,4 @@
 
 **Test.** `large_packets_lost_get_no_detour`, and `a_path_that_loses_large_packets_carries_the_next_connection_both_ways` in `net`.
 
-**Cost.** A paused peer, or the closing of an idle link, also leads to small packets. Their effect on throughput wasn't measured. While the fault lasts, a connection that is made over ten minutes after the last silence fails once more.
+**Cost.** A paused peer also leads to small packets. Their effect on throughput wasn't measured. While the fault lasts, a connection that is made over ten minutes after the last silence fails once more.

@@ -16,7 +16,7 @@ use crate::cuts::CutsFile;
 use crate::error::NetError;
 use crate::hello::{Hello, Party};
 use crate::link::connect_locally;
-use crate::liveness::{Monitor, Paths, limit_silence};
+use crate::liveness::{Monitor, Paths};
 use crate::{Channel, FrameReader, FrameWriter, Gate, Handshake, Socket, Stream};
 
 /// The first byte of a peer's connection, before TLS. No client begins with it.
@@ -59,16 +59,16 @@ impl Opening {
     fn secure(
         stream: TcpStream,
         Established { session, binding }: Established,
-        monitor: Option<Monitor>,
+        monitor: Monitor,
     ) -> Result<Self, NetError> {
         let certified = Some(session.peer.clone().ok_or(ebb_tls::Refusal::Unknown)?);
-        let socket = Socket { monitor: monitor.map(Arc::new), ..Socket::plain(stream.into_std()?) };
+        let socket = Socket { monitor: Some(Arc::new(monitor)), ..Socket::plain(stream.into_std()?) };
         Ok(Self { stream: Stream::new(socket.under(session))?, certified, binding })
     }
 
     fn into_stream(self, channel: Channel) -> Result<Stream, NetError> {
-        if self.certified.is_some() {
-            limit_silence(&self.stream, channel)?;
+        if let Socket { monitor: Some(monitor), descriptor, .. } = self.stream.socket() {
+            monitor.limit_silence(descriptor, channel)?;
         }
         Ok(self.stream)
     }
@@ -136,7 +136,7 @@ impl Endpoint {
             rustix::net::send(&stream, &[MAGIC], SendFlags::MORE | SendFlags::NOSIGNAL)
                 .map_err(std::io::Error::from)?;
             let established = ebb_tls::connect(&mut stream, &self.keyring.current().to_peers).await?;
-            self.introduce(Opening::secure(stream, established, Some(monitor))?, member, channel).await
+            self.introduce(Opening::secure(stream, established, monitor)?, member, channel).await
         })
         .await
     }
@@ -203,7 +203,7 @@ impl Endpoint {
         let ((mut stream, monitor), configs) = (self.connect(address).await?, self.keyring.current());
         let established = ebb_tls::connect(&mut stream, &configs.to_peers).await?;
         established.session.peer.iter().try_for_each(|holder| configs.identity.trust.check(holder))?;
-        Opening::secure(stream, established, Some(monitor))?.into_stream(Channel::Gateway)
+        Opening::secure(stream, established, monitor)?.into_stream(Channel::Gateway)
     }
 
     async fn connect(&self, address: SocketAddr) -> Result<(TcpStream, Monitor), NetError> {
@@ -230,7 +230,7 @@ impl Endpoint {
             stream.set_nodelay(true)?;
             stream.read_u8().await?;
             let established = ebb_tls::accept(&mut stream, &self.keyring.current().for_peers).await?;
-            self.welcome(Opening::secure(stream, established, None)?).await
+            self.welcome(Opening::secure(stream, established, Monitor::accepted())?).await
         })
         .await
     }

@@ -7,13 +7,16 @@
 //! ended in silence is followed by ones with small packets, as in RFC 2923.
 
 use std::collections::BTreeMap;
+use std::ffi::c_int;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
-use rustix::net::sockopt;
+use rustix::io::Errno;
+use rustix::ioctl::{Getter, Opcode, ioctl};
+use rustix::net::{RecvFlags, sockopt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::Instant;
 
@@ -21,8 +24,10 @@ use crate::Channel;
 
 /// For replication and Raft, which send again what is lost. TCP's own back-off would take minutes.
 pub const UNACKNOWLEDGED: Duration = Duration::from_secs(3);
-/// For the rest. The kernel also counts the time for which a busy peer reads nothing.
+/// For the rest, and for idle connections. The kernel also counts the time for which a busy peer reads nothing.
 const LONGEST_UNACKNOWLEDGED: Duration = Duration::from_secs(60);
+/// Whatever was sent this long ago has been acknowledged, or has ended its connection.
+const IDLE_AFTER: Duration = Duration::from_secs(4);
 const PROBE_GAP: Duration = Duration::from_secs(1);
 /// A large cluster has many idle connections.
 const PEER_PROBE_GAP: Duration = Duration::from_secs(15);
@@ -44,16 +49,6 @@ fn probe_every(socket: impl AsFd, gap: Duration) -> io::Result<()> {
     Ok(sockopt::set_tcp_keepintvl(&socket, gap)?)
 }
 
-/// Due at both ends of each TCP connection between peers.
-pub(crate) fn limit_silence(socket: impl AsFd, channel: Channel) -> io::Result<()> {
-    let limit = match channel {
-        Channel::Shard | Channel::Raft | Channel::AcknowledgedRaft => UNACKNOWLEDGED,
-        _ => LONGEST_UNACKNOWLEDGED,
-    };
-    sockopt::set_tcp_user_timeout(&socket, limit.as_millis() as u32)?;
-    probe_every(socket, PEER_PROBE_GAP)
-}
-
 /// When a connection to each of these addresses last ended in silence.
 #[derive(Default)]
 pub(crate) struct Paths(Mutex<BTreeMap<SocketAddr, Instant>>);
@@ -66,38 +61,145 @@ impl Paths {
             socket2::SockRef::from(&socket).set_tcp_mss(SMALL_SEGMENT_BYTES)?;
         }
         let stream = socket.connect(address).await?;
-        Ok((stream, Monitor { paths: self.clone(), address, heard_at: Mutex::new(Some(Instant::now())) }))
+        Ok((stream, Monitor::new(Some((self.clone(), address)))))
+    }
+
+    fn note_silence(&self, address: SocketAddr) {
+        let mut paths = lock(&self.0);
+        paths.retain(|_, at| at.elapsed() < SMALL_SEGMENTS_FOR);
+        paths.insert(address, Instant::now());
     }
 }
 
-/// Lives as long as a dialled connection, and tells [`Paths`] if that ended in silence.
-pub(crate) struct Monitor {
-    paths: Arc<Paths>,
-    address: SocketAddr,
-    /// `None` once the peer has closed it.
-    heard_at: Mutex<Option<Instant>>,
+/// Lives as long as one end of a TCP connection between peers.
+pub(crate) struct Monitor(Mutex<State>);
+
+struct State {
+    /// Who is to know if it ends in silence. Only the end that dialled has one, until the connection has ended.
+    path: Option<(Arc<Paths>, SocketAddr)>,
+    descriptor: Weak<OwnedFd>,
+    /// `None` during the handshake.
+    channel: Option<Channel>,
+    heard_at: Instant,
+    has_sent_since_heard: bool,
+    has_timed_out: bool,
+    limit: Limit,
+}
+
+/// The kernel has one limit for bytes and probes. Under the short one, it would give up at the first probe that is lost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Limit {
+    AlwaysLong,
+    LongWhileIdle,
+    Short { has_sent_since_check: bool },
 }
 
 impl Monitor {
+    pub fn accepted() -> Self {
+        Self::new(None)
+    }
+
+    fn new(path: Option<(Arc<Paths>, SocketAddr)>) -> Self {
+        Self(Mutex::new(State {
+            path,
+            descriptor: Weak::new(),
+            channel: None,
+            heard_at: Instant::now(),
+            has_sent_since_heard: true,
+            has_timed_out: false,
+            limit: Limit::AlwaysLong,
+        }))
+    }
+
+    /// Due at both ends, once the handshake is over.
+    pub fn limit_silence(self: &Arc<Self>, descriptor: &Arc<OwnedFd>, channel: Channel) -> io::Result<()> {
+        give_up_after(descriptor, LONGEST_UNACKNOWLEDGED)?;
+        probe_every(descriptor, PEER_PROBE_GAP)?;
+        let mut state = lock(&self.0);
+        (state.descriptor, state.channel) = (Arc::downgrade(descriptor), Some(channel));
+        if matches!(channel, Channel::Shard | Channel::Raft | Channel::AcknowledgedRaft) {
+            state.limit = Limit::LongWhileIdle;
+            let monitor = Arc::downgrade(self);
+            tokio::spawn(async move {
+                while monitor.upgrade().map(|it| lock(&it.0).lengthen_limit_if_idle()).is_some() {
+                    tokio::time::sleep(IDLE_AFTER).await;
+                }
+            });
+        }
+        Ok(())
+    }
+
+    pub fn note_sent(&self, sent: &io::Result<usize>) {
+        let mut state = lock(&self.0);
+        state.has_sent_since_heard = true;
+        state.has_timed_out |= sent.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
+        if state.limit == Limit::LongWhileIdle {
+            state.set_limit(UNACKNOWLEDGED);
+        }
+        if state.limit != Limit::AlwaysLong {
+            state.limit = Limit::Short { has_sent_since_check: true };
+        }
+    }
+
     pub fn note_read(&self, read: &io::Result<usize>) {
+        let mut state = lock(&self.0);
         match read.as_ref().map_err(io::Error::kind) {
-            Ok(0) | Err(ErrorKind::ConnectionReset | ErrorKind::UnexpectedEof) => {
-                *lock(&self.heard_at) = None
-            }
-            Ok(_) => *lock(&self.heard_at) = Some(Instant::now()),
-            Err(_) => {}
+            Ok(0) | Err(ErrorKind::ConnectionReset | ErrorKind::UnexpectedEof) => state.path = None,
+            Ok(_) => (state.heard_at, state.has_sent_since_heard) = (Instant::now(), false),
+            Err(kind) => state.has_timed_out |= kind == ErrorKind::TimedOut,
+        }
+    }
+
+    /// Due before this end shuts the connection down, after which it looks as if the peer had.
+    pub fn note_end(&self) {
+        let mut state = lock(&self.0);
+        if let Some((paths, address)) = state.path.take().filter(|_| state.is_silent()) {
+            paths.note_silence(address);
         }
     }
 }
 
 impl Drop for Monitor {
     fn drop(&mut self) {
-        if lock(&self.heard_at).is_some_and(|at| at.elapsed() >= SILENCE) {
-            let mut paths = lock(&self.paths.0);
-            paths.retain(|_, at| at.elapsed() < SMALL_SEGMENTS_FOR);
-            paths.insert(self.address, Instant::now());
+        self.note_end();
+    }
+}
+
+impl State {
+    /// Whether something is overdue from the peer. An answer or a close may have come that nobody has read.
+    fn is_silent(&self) -> bool {
+        let is_owed = self.has_sent_since_heard || self.channel == Some(Channel::Copy);
+        let is_answered = |descriptor: Arc<OwnedFd>| {
+            let peeked = rustix::net::recv(&descriptor, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+            matches!(peeked, Ok(_) | Err(Errno::CONNRESET)) && unacknowledged_bytes(&descriptor) == Ok(0)
+        };
+        self.heard_at.elapsed() >= SILENCE
+            && (self.has_timed_out || is_owed && !self.descriptor.upgrade().is_some_and(is_answered))
+    }
+
+    fn lengthen_limit_if_idle(&mut self) {
+        if let Limit::Short { has_sent_since_check } = &mut self.limit
+            && !std::mem::take(has_sent_since_check)
+        {
+            self.limit = Limit::LongWhileIdle;
+            self.set_limit(LONGEST_UNACKNOWLEDGED);
         }
     }
+
+    fn set_limit(&self, limit: Duration) {
+        let _ = self.descriptor.upgrade().map(|descriptor| give_up_after(descriptor, limit));
+    }
+}
+
+#[allow(unsafe_code)]
+fn unacknowledged_bytes(socket: impl AsFd) -> rustix::io::Result<c_int> {
+    const SIOCOUTQ: Opcode = 0x5411;
+    // SAFETY: this request writes one `int`.
+    unsafe { ioctl(socket, Getter::<SIOCOUTQ, c_int>::new()) }
+}
+
+fn give_up_after(socket: impl AsFd, limit: Duration) -> io::Result<()> {
+    Ok(sockopt::set_tcp_user_timeout(socket, limit.as_millis() as u32)?)
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

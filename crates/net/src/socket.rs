@@ -18,9 +18,10 @@ use crate::liveness::Monitor;
 /// Clones share it, and the last one closes it. It never needs flushing.
 #[derive(Clone)]
 pub struct Socket {
+    /// It comes first, since it looks at the descriptor when it is dropped.
+    pub(crate) monitor: Option<Arc<Monitor>>,
     pub(crate) descriptor: Arc<OwnedFd>,
     pub session: Option<Arc<Session>>,
-    pub(crate) monitor: Option<Arc<Monitor>>,
 }
 
 impl Socket {
@@ -62,13 +63,18 @@ impl Socket {
     /// The next call must begin with the first byte that this one didn't take.
     pub fn send(&self, bytes: &[u8]) -> io::Result<usize> {
         match &self.session {
-            Some(session) => session.write(self, bytes),
+            Some(session) => {
+                let sent = session.write(self, bytes);
+                self.monitor.iter().for_each(|monitor| monitor.note_sent(&sent));
+                sent
+            }
             None => Ok(retry_on_intr(|| rustix::net::send(self, bytes, SendFlags::NOSIGNAL))?),
         }
     }
 
     /// Ends every clone's reads and writes.
     pub fn hang_up(&self) {
+        self.monitor.iter().for_each(|monitor| monitor.note_end());
         let _ = rustix::net::shutdown(self, Shutdown::Both);
     }
 }
@@ -142,6 +148,10 @@ pub(crate) fn poll_read(
 pub struct Stream(Arc<AsyncFd<Socket>>);
 
 impl Stream {
+    pub(crate) fn socket(&self) -> &Socket {
+        self.0.get_ref()
+    }
+
     pub fn new(socket: Socket) -> io::Result<Self> {
         Ok(Self(watch(socket, Interest::READABLE | Interest::WRITABLE)?.into()))
     }

@@ -154,3 +154,51 @@ async fn packets_stay_large_after_a_connection_that_the_peer_closed() {
     let [near, _far] = raft_link(&dialler, &port).await;
     assert!(socket2::SockRef::from(&near).tcp_mss().unwrap() > 1400);
 }
+
+#[tokio::test]
+async fn packets_stay_large_after_a_healthy_connection_that_was_quiet_at_its_end() {
+    // A copy's receiver answers last, and syncs while its source closes. An idle link has had all its answers.
+    for (channel, is_closed_by_peer) in [(Channel::Copy, true), (Channel::Raft, true), (Channel::Raft, false)]
+    {
+        let (dialler, port) = (endpoint(MemberId(1), "key"), port().await);
+        let (near, far) = tokio::join!(dialler.dial_link(ACCEPTOR, port.1, channel), accept(&port.0));
+        let near = near.unwrap().1;
+        let [own, far] = [near.clone(), far.unwrap()].map(|socket| LinkSocket::new(socket).unwrap());
+        let turns = [(&own, &far), (&far, &own), (&own, &far)];
+        for (from, mut to) in turns.into_iter().take(2 + usize::from(is_closed_by_peer)) {
+            from.send(b"?", Duration::MAX).await.unwrap();
+            to.read_u8().await.unwrap();
+        }
+        let _far = (!is_closed_by_peer).then_some(far);
+        tokio::time::sleep(Duration::from_millis(700)).await;
+        near.hang_up();
+        drop((near, own));
+        let [near, _far] = raft_link(&dialler, &port).await;
+        assert!(socket2::SockRef::from(&near).tcp_mss().unwrap() > 1400, "{channel:?} {is_closed_by_peer}");
+    }
+}
+
+#[tokio::test]
+async fn an_idle_link_outlives_a_lost_probe() {
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: some kernels let only root filter a TCP socket");
+    }
+    let ends = raft_link(&endpoint(MemberId(1), "key"), &port().await).await;
+    let [near, far] = ends.clone().map(|socket| LinkSocket::new(socket).unwrap());
+    let exchange = async || {
+        for (from, mut to) in [(&near, &far), (&far, &near)] {
+            from.send(b"?", Duration::MAX).await.unwrap();
+            to.read_u8().await.unwrap();
+        }
+    };
+    exchange().await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    for end in &ends {
+        sockopt::set_tcp_keepidle(end, Duration::from_secs(9)).unwrap();
+        sockopt::set_tcp_keepintvl(end, Duration::from_secs(4)).unwrap();
+        lose_packets_over(end, 0);
+    }
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    ends.iter().for_each(|end| socket2::SockRef::from(end).detach_filter().unwrap());
+    exchange().await;
+}
