@@ -52,6 +52,13 @@ for now. That record is in its volumes' labels, so losing the store doesn't star
 | Compare with the last applied spec | It misses a file that was exported between two scales |
 | **Compare with each spec that a scale has replaced since the last apply** | It refuses exactly a value that is put back |
 
+At first only a file that *changed* a key took that key back from `ebb scale`. So a cluster was scaled from 10 to 15 for the peak, its file was set to 15 and applied, and the
+edit to 10 afterwards was refused, with the advice to bring the file up to date. That can't be told from a second, stale file, so one of the two had to give, and the manual's own advice must work. Any applied file now
+ends the comparison. An edit of the live object or of its labels doesn't, since no file has seen it.
+
+`kubectl apply` had two more ways to refuse a current file. It sends nothing for a file that matches, so the next edit is now judged by the copy that it left in its annotation. And it keeps fields that no
+file has named, so the zones that a scale had chosen outlived their size, and no longer added up to it.
+
 ## A step expects a generation
 
 Six hooks wrote people's requests, rollbacks and adoptions into the steps. One had a list of the spec's keys, and a key left off it was silently undone by a cancel.

@@ -129,6 +129,18 @@ pub enum Command {
     },
     /// Without the checks for likely mistakes: undoing a scale, and maintenance in too many zones.
     Forced(Box<Command>),
+    With {
+        command: Box<Command>,
+        terms: Terms,
+    },
+}
+
+/// How a command is meant.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", default)]
+pub struct Terms {
+    /// Its spec is the live one, edited. So it holds no old value by mistake, and brings no file up to date.
+    pub is_edit: bool,
 }
 
 impl Command {
@@ -136,7 +148,7 @@ impl Command {
     pub fn pace(&self) -> Option<crate::RolloutPace> {
         match self {
             Command::Rollout { pace, .. } => Some(*pace),
-            Command::Forced(command) => command.pace(),
+            Command::Forced(command) | Command::With { command, .. } => command.pace(),
             _ => None,
         }
     }
@@ -144,7 +156,9 @@ impl Command {
     /// What is asked for, however it is to be carried out.
     pub fn inner(&self) -> &Command {
         match self {
-            Command::Rollout { command, .. } | Command::Forced(command) => command.inner(),
+            Command::Rollout { command, .. } | Command::Forced(command) | Command::With { command, .. } => {
+                command.inner()
+            }
             plain => plain,
         }
     }

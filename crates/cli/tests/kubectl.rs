@@ -203,6 +203,25 @@ fn kubectl_changes_nothing_that_it_was_not_asked_to() {
 }
 
 #[test]
+fn a_file_that_is_up_to_date_applies_whatever_a_scale_did_before() {
+    let ebb = Ebb::with_three_members(4);
+    let kubectl = Kubectl::new(&ebb);
+    let apply = |members: u32| {
+        kubectl.write_spec(&format!("members: {members}, coordinators: 3, shards: 4"));
+        kubectl.ok("apply -f db.yaml");
+        assert_eq!(ebb.list("get clusters")[0]["spec"]["members"], members);
+    };
+    apply(3);
+    ebb.ok("scale db --members 4");
+    ebb.ok("scale db --members 3");
+    apply(3);
+    apply(4);
+    ebb.ok("scale db --zones a=3,b=1,c=1");
+    apply(5);
+    apply(4);
+}
+
+#[test]
 fn the_pods_of_a_lost_host_turn_unknown() {
     let ebb = Ebb::with_three_members(4);
     let kubectl = Kubectl::new(&ebb);

@@ -60,31 +60,34 @@ pub fn check_keeps_scale(cluster: &Cluster, admission: &Admission) -> Result<()>
     )))
 }
 
-/// What is left of [`ebb_api::Requests::scaled_away`] once a spec is applied. Only a file that changes a key takes that
-/// key over from `ebb scale`. An edit of the live object, which counts as forced, brings no file up to date.
-pub fn scaled_away_after(cluster: &Cluster, admission: &Admission, is_forced: bool) -> Vec<ClusterSpec> {
-    fn follow<T: PartialEq + Clone>(old: &mut T, now: &T, new: &T, is_forced: bool) {
-        if new != now && (!is_forced || old == now) {
+/// What is left of [`ebb_api::Requests::scaled_away`] after a cancel, or an edit of the live object. Neither brings a file
+/// up to date, so only the keys that no scale has replaced follow it.
+pub fn scaled_away_after(cluster: &Cluster, new: &ClusterSpec) -> Vec<ClusterSpec> {
+    fn follow<T: PartialEq + Clone>(old: &mut T, now: &T, new: &T) {
+        if old == now {
             old.clone_from(new);
         }
     }
-    let (now, new) = (&cluster.spec, &admission.spec);
-    let size = |spec: &ClusterSpec| (spec.members, spec.zones.clone());
+    let now = &cluster.spec;
     let mut left = cluster.requests.scaled_away.clone();
     for old in &mut left {
         let mut old_size = size(old);
-        follow(
-            &mut old_size,
-            &size(now),
-            &size(new),
-            is_forced || admission.layout.zones == cluster.layout.zones,
-        );
+        follow(&mut old_size, &size(now), &size(new));
         (old.members, old.zones) = old_size;
-        follow(&mut old.coordinator_zones, &now.coordinator_zones, &new.coordinator_zones, is_forced);
-        follow(&mut old.drain_rate, &now.drain_rate, &new.drain_rate, is_forced);
-        follow(&mut old.volume_size, &now.volume_size, &new.volume_size, is_forced);
+        follow(&mut old.coordinator_zones, &now.coordinator_zones, &new.coordinator_zones);
+        follow(&mut old.drain_rate, &now.drain_rate, &new.drain_rate);
+        follow(&mut old.volume_size, &now.volume_size, &new.volume_size);
     }
-    let scaled = |spec: &ClusterSpec| (size(spec), spec.coordinator_zones, spec.drain_rate, spec.volume_size);
-    left.retain(|old| scaled(old) != scaled(new));
+    left.retain(|old| !is_scaled_alike(old, new));
     left
+}
+
+/// Whether they agree in every key that `ebb scale` can set.
+pub fn is_scaled_alike(one: &ClusterSpec, other: &ClusterSpec) -> bool {
+    let keys = |spec: &ClusterSpec| (size(spec), spec.coordinator_zones, spec.drain_rate, spec.volume_size);
+    keys(one) == keys(other)
+}
+
+fn size(spec: &ClusterSpec) -> (u32, Option<zones::ZoneCounts>) {
+    (spec.members, spec.zones.clone())
 }

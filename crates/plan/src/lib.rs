@@ -58,7 +58,7 @@ pub use capacity::has_outsized_shards;
 pub use comparisons::choices_against;
 pub use draft::{Orders, Step};
 pub use freeing::hosts_to_free;
-pub use guards::{check_keeps_scale, scaled_away_after};
+pub use guards::{check_keeps_scale, is_scaled_alike, scaled_away_after};
 pub use hindsight::Hindsight;
 pub use hosts::{HostNeeds, clusters_in_maintenance};
 pub use maintenance::check_maintenance;

@@ -110,7 +110,9 @@ impl Command {
             Need::new(Operate, "scale").of(size.map_or(String::new(), |it| format!("to {it} members")))
         };
         match self {
-            Command::Forced(command) | Command::Rollout { command, .. } => command.need(objects),
+            Command::Forced(command) | Command::Rollout { command, .. } | Command::With { command, .. } => {
+                command.need(objects)
+            }
             Command::Apply { manifests, .. } => need_to_apply(manifests, objects),
             Command::Relabel { manifest, .. } => need_to_apply(std::slice::from_ref(manifest), objects),
             Command::Scale { cluster, scale: to } => scale(Some(to.members)).on(cluster),

@@ -60,6 +60,30 @@ fn a_file_that_would_undo_a_scale_is_refused_unless_forced() {
 }
 
 #[test]
+fn a_file_that_was_brought_up_to_date_may_go_back_to_its_old_size() {
+    let file = || apply("members: 15");
+    for request in [file(), Command::Forced(file().into()), roll_out(file())] {
+        let mut model = Model::cluster("members: 10");
+        model.ask(scale(15));
+        model.ask(request);
+        model.ask(apply("members: 10"));
+    }
+}
+
+#[test]
+fn an_edit_of_the_live_spec_brings_no_file_up_to_date() {
+    let mut model = Model::cluster("members: 10");
+    model.ask(scale(15));
+    for (edit, members) in [("replaceAfter: 10m", 15), ("drainRate: 9MiB", 15), ("volumeSize: 2TiB", 20)] {
+        let terms = ebb_api::Terms { is_edit: true, ..Default::default() };
+        model.ask(Command::With { command: apply(&format!("members: {members}, {edit}")).into(), terms });
+        assert!(model.refused(apply("members: 10")).contains(&format!("(members {members} -> 10)")));
+    }
+    model.ask(apply("members: 12"));
+    model.ask(apply("members: 10"));
+}
+
+#[test]
 fn maintenance_leaves_a_copy_of_every_shard_and_most_coordinators() {
     let mut model = Model::cluster("members: 15");
     assert!(model.refused(maintenance(&["a-2", "b-2", "c-2"])).contains("zones a, b, c"));

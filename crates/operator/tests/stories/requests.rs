@@ -142,21 +142,6 @@ fn a_held_config_stays_held_through_other_requests() {
 }
 
 #[test]
-fn only_a_file_that_changes_a_key_takes_it_over_from_a_scale() {
-    let mut model = Model::cluster("members: 10");
-    model.ask(scale(15));
-    for edit in ["members: 15", "members: 15, replaceAfter: 10m", "members: 15, drainRate: 9MiB"] {
-        model.ask(apply(edit));
-        assert!(model.refused(apply("members: 10")).contains("(members 15 -> 10)"));
-    }
-    // As `kubectl patch` does.
-    model.ask(Command::Forced(apply("members: 20, volumeSize: 2TiB").into()));
-    assert!(model.refused(apply("members: 10")).contains("(members 20 -> 10)"));
-    model.ask(apply("members: 12"));
-    model.ask(apply("members: 10"));
-}
-
-#[test]
 fn volumes_that_the_data_does_not_fit_are_not_resized_after_a_stop() {
     for members in [5, 10] {
         let mut model = Model::cluster("members: 10, shards: 64");

@@ -145,6 +145,30 @@ fn a_cluster_that_is_destroyed_while_it_waits_is_not_created_again() {
 }
 
 #[test]
+fn a_cluster_that_is_deleted_is_skipped_and_halts_a_rollout_only_in_its_turn() {
+    for (destroy_data, is_in_turn) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut model = fleet();
+        model.ask(files(&["last"], "members: 10, shards: 256"));
+        settle(&mut model);
+        roll_out(&mut model, on_all(Action::Scale(size(5))), 5);
+        run_until_step(&mut model, if is_in_turn { NAME } else { FIRST }, StepStage::Soaking);
+        if destroy_data {
+            model.database = Default::default();
+        }
+        model.ask(Command::DeleteCluster {
+            cluster: NAME.into(),
+            destroy_data: destroy_data.then(|| NAME.into()),
+        });
+        if is_in_turn {
+            model.run_until("a halt", |model| state(model) == RolloutState::Halted);
+            model.ask(on(ROLLOUT, Action::Resume));
+        }
+        model.run_until("the end", |model| state(model) != RolloutState::Running);
+        assert_eq!((state(&model), cluster(&model, "last").spec.members), (RolloutState::Done, 5));
+    }
+}
+
+#[test]
 fn a_paused_rollout_creates_no_cluster_and_a_resumed_one_leaves_none_paused() {
     for steer in [|action| on(ROLLOUT, action), on_all] {
         let mut model = Model::cluster("members: 5");

@@ -134,7 +134,9 @@ impl Access<'_> {
 /// To a token with a selector, `--all` means the clusters that it sees.
 fn narrow(command: &mut Command, selector: String) {
     match command {
-        Command::Forced(command) | Command::Rollout { command, .. } => narrow(command, selector),
+        Command::Forced(command) | Command::Rollout { command, .. } | Command::With { command, .. } => {
+            narrow(command, selector)
+        }
         Command::Each { clusters, .. } | Command::SpreadClients { clusters }
             if *clusters == Selection::All =>
         {

@@ -87,8 +87,7 @@ impl Transaction<'_> {
         let need = command.need(self.objects());
         self.check_token(by, &need)?;
         self.audit(by, &need, ebb_api::AuditOutcome::Ok);
-        let outcome =
-            self.obey(command, dry_run, Asker { by, observed, is_forced: false, is_rollout: false })?;
+        let outcome = self.obey(command, dry_run, Asker::new(by, observed))?;
         if !dry_run {
             // The clock may jump before the next tick.
             self.end_overlaps();
@@ -101,6 +100,9 @@ impl Transaction<'_> {
         let by = asker.by;
         Ok(match command {
             Command::Forced(command) => self.obey(*command, dry_run, Asker { is_forced: true, ..asker })?,
+            Command::With { command, terms } => {
+                self.obey(*command, dry_run, Asker { terms: &terms, ..asker })?
+            }
             Command::Rollout { command, pace } => self.admit_rollout(*command, pace, asker)?,
             Command::Upgrade(command) => self.obey_upgrade(command, dry_run, asker)?,
             Command::User { cluster, user, change } => {

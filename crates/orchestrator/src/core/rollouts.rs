@@ -157,7 +157,7 @@ impl Transaction<'_> {
                 return;
             }
             let by = format!("{} ({})", rollout.by, rollout.name());
-            let asker = Asker { by: &by, observed, is_forced: true, is_rollout: true };
+            let asker = Asker { is_forced: true, is_rollout: true, ..Asker::new(&by, observed) };
             let revision = |objects: &Objects| objects.clusters.get(&cluster).map(Cluster::revision);
             let origin = revision(self.objects());
             let change = change_for(&rollout.steps[index], self.objects().clusters.get(&cluster));
@@ -222,6 +222,7 @@ impl Transaction<'_> {
             (_, Some(now), _) if step.last_request.is_some_and(|last| last < now.requests.number()) => true,
             // A store that is old, or from an earlier release, has no note of the request.
             (None, now, _) => now.is_some(),
+            (Some(_), None, _) => self.is_out_of_reach(step),
             (Some(before), Some(now), _) if before.id != now.id => true,
             (Some(before), Some(now), _) if before.generation == now.metadata.generation => false,
             (Some(before), Some(now), StepChange::Apply(_)) => before.spec != now.spec,
@@ -230,6 +231,12 @@ impl Transaction<'_> {
             }
             _ => false,
         }
+    }
+
+    /// A person has destroyed its cluster, or stopped it. An upgrade can't pass a stopped one by, which may start again.
+    pub(super) fn is_out_of_reach(&self, step: &RolloutStep) -> bool {
+        let cluster = self.objects().clusters.get(&step.cluster);
+        cluster.is_none_or(|it| it.requests.deleted && step.change != StepChange::Upgrade)
     }
 
     /// Passes a step's cluster through the gate, and halts the rollout if it has failed there.

@@ -2,10 +2,11 @@
 //! immediate and whole whether or not an operator is running.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
 use ebb_api::{
-    Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Manifest, Metadata, Preview, Resize,
-    Result, Revision, Rollback, Secret, Snapshot, member_name,
+    Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Manifest, ManifestMetadata, Metadata,
+    Preview, Resize, Result, Revision, Rollback, Secret, Snapshot, Terms, member_name,
 };
 use ebb_protocol::{
     ClusterId, MemberId,
@@ -31,6 +32,14 @@ pub(super) struct Asker<'a> {
     pub is_forced: bool,
     /// It is a step of a rollout, and no person's later request.
     pub is_rollout: bool,
+    pub terms: &'a Terms,
+}
+
+impl<'a> Asker<'a> {
+    pub fn new(by: &'a str, observed: &'a Observations) -> Self {
+        static PLAIN: LazyLock<Terms> = LazyLock::new(Terms::default);
+        Asker { by, observed, is_forced: false, is_rollout: false, terms: &PLAIN }
+    }
 }
 
 impl Transaction<'_> {
@@ -60,6 +69,7 @@ impl Transaction<'_> {
         cluster.requests.restore = restore.or(cluster.requests.restore);
         let generation = cluster.metadata.generation;
         self.check_generation(name, if_generation)?;
+        let may_be_stale = !(asker.is_forced || asker.terms.is_edit || was_up_to_date(&cluster, &metadata));
         (cluster.metadata.labels, cluster.metadata.annotations) = (metadata.labels, metadata.annotations);
         // Asking for the restored spec accepts the rollback, which `wait` would otherwise go on reporting.
         cluster.state.rollback = None;
@@ -69,11 +79,14 @@ impl Transaction<'_> {
         if generation == 0 {
             self.check_no_request_is_missed()?;
         }
-        if !asker.is_forced {
+        if may_be_stale {
             ebb_plan::check_keeps_scale(&snapshot.cluster, &admission)?;
         }
-        snapshot.cluster.requests.scaled_away =
-            ebb_plan::scaled_away_after(&snapshot.cluster, &admission, asker.is_forced);
+        snapshot.cluster.requests.scaled_away = if asker.terms.is_edit {
+            ebb_plan::scaled_away_after(&snapshot.cluster, &spec)
+        } else {
+            Vec::new()
+        };
         let what =
             if generation == 0 { format!("create with {} members", spec.members) } else { "apply".into() };
         let mut preview = self.accept(snapshot.cluster, admission, what, asker);
@@ -106,7 +119,8 @@ impl Transaction<'_> {
         asker: Asker,
     ) -> Result<Preview> {
         let undone = lookup::cluster(self.objects(), &manifest.metadata.name)?.state.rollback.clone();
-        let preview = self.apply(manifest, if_generation, asker)?;
+        let terms = &Terms { is_edit: true, ..asker.terms.clone() };
+        let preview = self.apply(manifest, if_generation, Asker { terms, ..asker })?;
         if let Some(undone) = undone {
             let mut cluster = lookup::cluster(self.objects(), &preview.name)?.clone();
             cluster.state.rollback = Some(Rollback { to_generation: preview.generation, ..undone });
@@ -188,7 +202,7 @@ impl Transaction<'_> {
         let admission = ebb_plan::go_back(&snapshot, observed, origin, replace, self.now.wall)?;
         // A cancelled file's values would otherwise pass for ones that a scale has replaced.
         snapshot.cluster.requests.scaled_away =
-            ebb_plan::scaled_away_after(&snapshot.cluster, &admission, true);
+            ebb_plan::scaled_away_after(&snapshot.cluster, &admission.spec);
         Ok(self.accept(snapshot.cluster, admission, "cancel".into(), asker))
     }
 
@@ -272,6 +286,14 @@ impl Transaction<'_> {
         let number = cluster.requests.latest.number + 1;
         cluster.requests.latest = Asked { number, what, by: by.into(), at: self.now.wall };
     }
+}
+
+/// `kubectl apply` sends nothing for a file that is up to date. But with its next edit, the copy that it last left shows that it was.
+fn was_up_to_date(cluster: &Cluster, edited: &ManifestMetadata) -> bool {
+    let [last, next] = [&cluster.metadata.annotations, &edited.annotations].map(|it| it.get(LAST_APPLIED));
+    let last = last.filter(|_| next.is_some() && next != last);
+    let last = last.and_then(|text| serde_json::from_str::<Manifest>(text).ok());
+    last.is_some_and(|file| ebb_plan::is_scaled_alike(&file.spec, &cluster.spec))
 }
 
 /// Whoever waits for an operation is to learn of its rollback, whatever requests have joined it since.

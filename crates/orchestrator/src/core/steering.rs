@@ -67,7 +67,8 @@ impl Transaction<'_> {
         Ok(Outcome { messages, warnings, ..Default::default() })
     }
 
-    /// Whoever lifts a halt accepts the present latency, and takes over from an author who has lost the right. Returns whether there was one.
+    /// Whoever lifts a halt accepts the present latency, and takes over from an author who has lost the right. Clusters that
+    /// were deleted in their turn are left out. Returns whether there was one.
     fn lift_halt(&mut self, rollout: &mut Rollout, by: &str) -> bool {
         let Some(halt) = rollout.halt.take() else { return false };
         let mut waiting = rollout.steps.iter().filter(|step| step.stage == StepStage::Waiting);
@@ -76,6 +77,11 @@ impl Transaction<'_> {
         }
         let halted = rollout.steps.iter_mut().filter(|step| step.cluster == halt.cluster);
         halted.for_each(|step| step.usual_micros = None);
+        for step in rollout.steps.iter_mut().filter(|step| step.stage.is_active() && !step.holds_cluster) {
+            if self.is_out_of_reach(step) {
+                step.stage = StepStage::Skipped;
+            }
+        }
         self.core.streaks.remove(&halt.cluster);
         true
     }

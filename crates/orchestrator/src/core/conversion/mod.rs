@@ -203,7 +203,8 @@ impl Transaction<'_> {
     }
 
     fn cancel_upgrades(&mut self) -> Result<()> {
-        let asker = Asker { by: BY, observed: &Observations::new(), is_forced: false, is_rollout: false };
+        let observed = Observations::new();
+        let asker = Asker::new(BY, &observed);
         let open = self.objects().rollouts.values().filter(|it| it.is_open());
         let upgrades = open.filter(|it| it.steps.iter().any(|step| step.change == StepChange::Upgrade));
         Vec::from_iter(upgrades.cloned())

@@ -242,7 +242,8 @@ impl Transaction<'_> {
         }
         let rollout = upgrade.rollout.as_ref().and_then(|name| self.objects().rollouts.get(name)).cloned();
         self.put_upgrade(Upgrade { failure, ..upgrade });
-        let asker = Asker { by, observed: &Observations::new(), is_forced: false, is_rollout: false };
+        let observed = Observations::new();
+        let asker = Asker::new(by, &observed);
         rollout.filter(|it| it.is_open()).map_or(Ok(()), |it| self.cancel_rollout(it, asker).map(drop))
     }
 

@@ -6,7 +6,7 @@ use axum::{
     extract::{Path, Query},
     http::{HeaderMap, header},
 };
-use ebb_api::{Command, Error, Manifest, Need, PodSelection, Right, Scale};
+use ebb_api::{Command, Error, Manifest, Need, PodSelection, Right, Scale, Terms};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -27,9 +27,11 @@ pub struct WriteOptions {
 
 impl WriteOptions {
     pub async fn run(&self, app: &App, command: Command) -> Answer<()> {
-        // These start from the live object, so they can't hold an old value by mistake.
-        let is_edit = ["kubectl-edit", "kubectl-patch"].contains(&self.field_manager.as_str());
-        let command = if self.force || is_edit { Command::Forced(command.into()) } else { command };
+        let command = match ["kubectl-edit", "kubectl-patch"].contains(&self.field_manager.as_str()) {
+            true => Command::With { command: command.into(), terms: Terms { is_edit: true } },
+            false if self.force => Command::Forced(command.into()),
+            false => command,
+        };
         let outcome = app.access().command(command, self.dry_run.is_some()).await?;
         outcome.unsaved.map_or(Ok(()), |why| Err(Error::failed(why).into()))
     }
@@ -45,20 +47,21 @@ fn invalid(error: impl ToString) -> Error {
 
 /// The object after a PUT or any kind of PATCH.
 pub fn updated(mut object: Value, headers: &HeaderMap, body: &[u8]) -> Answer<Value> {
-    let version = object["metadata"]["resourceVersion"].clone();
+    let (version, before) = (object["metadata"]["resourceVersion"].clone(), object.clone());
     let content_type =
         headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
     if content_type.contains("apply-patch") {
-        // A server-side apply leaves the fields that it doesn't name as they are, but the zones are one field.
         let patch: Value = serde_saphyr::from_slice(body).map_err(invalid)?;
-        if let Some(zones) = patch.pointer("/spec/zones").and(object.pointer_mut("/spec/zones")) {
-            zones.take();
-        }
         json_patch::merge(&mut object, &patch);
+        take_zones_from(&patch, &before, &mut object);
     } else if content_type.contains("json-patch") {
         patch::apply(&mut object, &serde_json::from_slice(body).map_err(invalid)?)?;
     } else if content_type.contains("merge-patch") {
         json_patch::merge(&mut object, &serde_json::from_slice(body).map_err(invalid)?);
+        let file = Some(last_applied(&object)).filter(|file| *file != last_applied(&before));
+        if let Some(file) = file.and_then(|text| serde_json::from_str(text.as_str()?).ok()) {
+            take_zones_from(&file, &before, &mut object);
+        }
     } else {
         object = serde_json::from_slice(body).map_err(invalid)?;
     }
@@ -67,6 +70,21 @@ pub fn updated(mut object: Value, headers: &HeaderMap, body: &[u8]) -> Answer<Va
             Err(Error::conflict("the object has changed; read it again").into())
         }
         _ => Ok(object),
+    }
+}
+
+fn last_applied(object: &Value) -> &Value {
+    &object["metadata"]["annotations"][crate::core::LAST_APPLIED]
+}
+
+/// An apply leaves the fields that its file doesn't name as they are. But the zones are one field, and those that a scale
+/// chose belong to its size.
+fn take_zones_from(file: &Value, before: &Value, after: &mut Value) {
+    let is_resized = before["spec"]["members"] != after["spec"]["members"];
+    match (file.pointer("/spec/zones"), after.pointer_mut("/spec/zones")) {
+        (Some(named), Some(zones)) => *zones = named.clone(),
+        (None, Some(zones)) if is_resized => *zones = Value::Null,
+        _ => {}
     }
 }
 
@@ -141,9 +159,8 @@ pub async fn update_cluster(
 /// A whole file asks for its spec, even if only its annotations are new.
 fn only_relabels(headers: &HeaderMap, before: &Value, after: &Value) -> bool {
     let content_type = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
-    let file = |object: &Value| object["metadata"]["annotations"][crate::core::LAST_APPLIED].clone();
     content_type.is_some_and(|it| it.contains("-patch+json"))
-        && (&before["spec"], file(before)) == (&after["spec"], file(after))
+        && (&before["spec"], last_applied(before)) == (&after["spec"], last_applied(after))
         && before["metadata"] != after["metadata"]
 }
 
