@@ -17,7 +17,7 @@ A minute's silence ends it. The answer to an application acknowledges the fence,
 | 2 s, as in the mock | Rejected on paper. Pilots' twins were refused for 4 s, so a resend after 3 s would have begun to reorder |
 | Count time by the clock | In the simulator, a frozen client's resend runs late by seed 5 (`FencesOutlastPauses`) |
 | Let only a call behind `ASKING` use the ticket of an `ASK` | Built and removed. It spared node-redis some refusals, but reordered the simulator's latecomer, which follows `ASK` without `ASKING` |
-| Doubt every nameless client | Rejected on paper: each `redis-cli` loop would fail in each move. One is doubted once it has sent ahead of a reply, at either gateway |
+| Doubt a nameless client only once it has sent ahead of a reply | The first rule, since each `redis-cli` loop would otherwise fail in each move. [It left a reorder](#a-nameless-client-first-sends-ahead), so all are now doubted |
 
 ## Redirects in parts
 
@@ -106,9 +106,10 @@ In each of these the successor gets the bytes of a client that meant that order,
 
 The first two rest on a choice as well. An isolated gateway could refuse its clients for good, and a sealed one could leave idle connections open. Either ends in a broken connection once the machine stops, which is the first case again.
 
-## Open bugs
+## Three that took further attempts
 
-A gateway could refuse in each of these, for a limited time, so none is impossible. But it would also fail an ordinary client that sends the same bytes. Each has an ignored test in `connections/unproved_moves.rs`, which was seen to fail.
+In each of these an ordinary client sends the same bytes, so refusing seemed too dear, and each stayed open for a while. Each has a test in `connections/unproved_moves.rs`, which was seen to fail.
+A fourth, [ioredis's reads at replicas](bugs/hand-over-reorders-ioredis-replica-reads.md), has its own entry.
 
 ### A proxy cuts ioredis's redirects
 
@@ -121,7 +122,17 @@ In the test the new call ran ahead of the second. An ordinary burst of three sen
 | Refuse them whenever three or more are redirected together | Built and removed. The test passed, but `callers_that_await_their_equal_calls_get_no_error_from_a_stopovers_fence` failed. Any pipeline that raises a counter three times would fail in each move |
 | The same, only for a client that has sent ahead | Built and removed. The test still failed, since a first burst looks like a pipeline |
 | Hold the later ones until the client has a map | On paper. The rest of the redirects can come later still |
-| `ASK` for the whole burst, so that resends are marked | Not built, and the likeliest way. A client that only sends bursts would need something else to move it |
+| `ASK` for the whole burst, so that resends are marked | Not built. A client that only sends bursts would need something else to move it |
+| Redirect only the first, and run the rest behind it | On paper. A pipeline isn't resent until it has all its replies, and a frozen burst looks like one |
+| **Name a spare slot in the `MOVED`** | Kept |
+
+Every earlier attempt asked how the successor could tell the new call from a resend. The better question was why the new call goes there at all. ioredis keeps one array of nodes for each range of its map, and a `MOVED` overwrites that array's first entry.
+With one range, that moves every slot. It resends the call by the slot that the `MOVED` names, and never compares that with the key. So its map now has slot 0 in a range of its own, and requests that are redirected together all name that slot.
+Only they go to the stopover. New calls go on to the old gateway until the map has come, as they already did behind a redirected pipeline.
+
+A lone redirect keeps its own slot, so a stream still follows its pilot. Where the spare slot can't help, three equal writes are refused as in the second attempt: for keys in slot 0, and on a connection that is older than the finalize or than its gateway's process, whose map may be 0.5.0's.
+
+`cut_redirects_reorder_ioredis` makes the cut inside the real client. Before, two of 1,585 calls swapped and one was refused. After, none of 1,591 did either.
 
 ### A pool reads at a standby
 
@@ -134,9 +145,22 @@ One client that has stayed there, and reads and writes over two connections, sen
 | Redirect it even then | Built and removed. The test passed, but it redirects the one client's reader too, which `an_inherited_connection_that_has_only_read_may_be_to_a_standby` forbids. That client would close its writer's connection and resend, so a reorder would become a doubled write |
 | Refuse its reads | On paper. An error makes redis-py load no map, so every client that has stayed at a former gateway would fail for good after an upgrade |
 | Tell by the port | On paper. 0.4.0 named standbys by their side ports too |
-| Hand the whole address over after an upgrade | Not built, and the likeliest way. A hand-over moves pools safely, but an upgrade would then move clients |
+| Hand the whole address over after an upgrade | Built for every pool's reader, and narrowed: `upgrade_leaves_reads_at_a_standby` lost the idle connection of a neighbour that had every right to stay |
+| **Hand over only if the pool's address also writes there** | Kept. The read waits, the gateway starts a spread, and the read is redirected with the rest. That suits both histories, and refuses neither |
+
+Reading the rule again showed two more ways in. Such a client's *new* connections say `READONLY`, and were served for any slot but 0. And the read was served while another process had some of the connections, when nobody knows of writers. Both now follow the same rule.
+
+The cost is that an upgrade, or a redis-py that reads from replicas and has stayed at a former gateway, can start a spread there. It moves only clients that belong elsewhere. No real 0.4.0 client was run against this.
 
 ### A nameless client first sends ahead
 
 It has awaited every reply. It then makes an equal call at the successor, before it follows its redirect. In the test the two swapped. A `redis-cli` loop that follows its redirect and goes on sends the same bytes.
-We first listed this as what no gateway can tell. But doubting every nameless client would end it, at the price of 4 s of errors for each such loop in each move. That was rejected on paper, twice, and never built.
+We first listed this as what no gateway can tell. But doubting every nameless client would end it, at the price of 4 s of errors for each such loop in each move. That was rejected on paper, twice.
+
+| Attempt | Result |
+| --- | --- |
+| Doubt it once it has sent ahead | The first attempt. It misses the first time |
+| Hold the first equal call's reply, and fence only if a second arrives meanwhile | On paper. A nameless client may wait 1.8 s at most, and one that follows its redirect only after that reply looks like a loop again |
+| **Doubt every client but a pool** | Kept, since a refusal is better than a reorder. It removes a condition, and covers redis-rs's transactions and other libraries' reads, which had the same gap |
+
+So a nameless loop that repeats one request gets `UNCERTAIN not run` for 4 s in each move. Requests that differ lose nothing.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail, in about one run of eight.
 """As hand_over_reorders_ioredis_replica_reads, but the client has its next map before its redirected connection is ready.
 
 A busy machine causes that now and then. Here the client's ready check is delayed.

@@ -13,6 +13,7 @@ const readyCheck = Redis.prototype._readyCheck;
 if (process.env.LATE_READY) Redis.prototype._readyCheck = function (done) { setTimeout(() => readyCheck.call(this, done), this.options.readOnly ? 0 : 200); };
 const client = new Redis.Cluster([{ host, port: +port }], { scaleReads: process.argv[2], redisOptions: { password } }).on("error", () => {});
 setInterval(async () => {
+  if (client.slots.some((nodes) => nodes.length > 1)) console.log("replica");
   const key = `key:${Math.random()}`;
   console.log(await client.set(key, "read").then(() => Promise.all([client.get(key), client.del(key)])).then(([it]) => it, () => "failed"));
 }, 20);
@@ -31,4 +32,5 @@ with Lab() as lab:
     client.kill()
     seen = collections.Counter(client.stdout.read().split())
     lab.figure = f"the GETs gave {dict(seen)}"
+    lab.expect(not seen["replica"], "no slot has a replica to read from")
     lab.expect(seen["read"] and not seen["null"], "no GET saw the DEL after it")

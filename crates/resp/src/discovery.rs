@@ -23,20 +23,28 @@ const SETTINGS: [(&str, &str); 7] = [
     ("proto-max-bulk-len", "8388608"),
 ];
 
-pub(crate) fn answer(query: Query, arguments: &[Bytes], is_library: bool, server: &dyn Server) -> Reply {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Asker {
+    Nameless,
+    Library,
+    /// The connection on which ioredis loads a map for itself.
+    IoredisRefresher,
+}
+
+pub(crate) fn answer(query: Query, arguments: &[Bytes], asker: Asker, server: &dyn Server) -> Reply {
     match (query, arguments) {
         (Query::Ping, []) => Reply::Status("PONG"),
         (Query::Ping | Query::Echo, [message]) => Reply::Bulk(message.clone()),
         (Query::Ping | Query::Echo, _) => Reply::wrong_arity("ping"),
         (Query::Info, sections) => {
             // Libraries only ask whether the server is ready.
-            if !is_library {
+            if asker == Asker::Nameless {
                 server.refresh_statistics();
             }
             info(sections, server)
         }
         (Query::Command, arguments) => command(arguments),
-        (Query::Cluster, arguments) => cluster(&arguments[0], &arguments[1..], is_library, server),
+        (Query::Cluster, arguments) => cluster(&arguments[0], &arguments[1..], asker, server),
         (Query::Config, arguments) => config(&arguments[0], &arguments[1..]),
         (Query::Select, arguments) => match parse_integer(&arguments[0]) {
             Some(0) => OK,
@@ -53,13 +61,16 @@ pub(crate) fn sharding(server: &dyn Server) -> Result<Sharding, Reply> {
     Some(server.sharding()).filter(|sharding| sharding.count() > 0).ok_or_else(no_map)
 }
 
-fn cluster(subcommand: &[u8], arguments: &[Bytes], is_library: bool, server: &dyn Server) -> Reply {
+fn cluster(subcommand: &[u8], arguments: &[Bytes], asker: Asker, server: &dyn Server) -> Reply {
     let asks_for_map = ["slots", "shards", "nodes", "gateways"].into_iter().any(|name| is(subcommand, name));
     match arguments {
         [] if asks_for_map && let Err(no_map) = sharding(server) => no_map,
+        [] if is(subcommand, "slots") && asker == Asker::IoredisRefresher => {
+            server.topology().slots_for_ioredis()
+        }
         [] if is(subcommand, "slots") => server.topology().slots(),
         [] if is(subcommand, "shards") => server.topology().shards(),
-        [] if is(subcommand, "nodes") => server.topology().nodes(!is_library),
+        [] if is(subcommand, "nodes") => server.topology().nodes(asker == Asker::Nameless),
         [] if is(subcommand, "gateways") => {
             Reply::Array(server.gateways().iter().map(|address| Reply::bulk(address.to_string())).collect())
         }

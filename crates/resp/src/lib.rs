@@ -41,7 +41,7 @@ pub use readiness::Readiness;
 pub use reply::{Protocol, Reply, command, encode};
 pub use request::Request;
 pub use session::{Role, Session, Step};
-pub use topology::{SlotRange, Topology};
+pub use topology::{SPARE_SLOT, SlotRange, Topology};
 pub use watch::KeyState;
 
 /// What a session needs to know about the server that it runs in.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Server;
 use crate::command::Command;
-use crate::discovery::{self, REDIS_VERSION};
+use crate::discovery::{self, Asker, REDIS_VERSION};
 use crate::inspection::{Inspection, Verb};
 use crate::login::Login;
 use crate::once::Once;
@@ -130,6 +130,16 @@ impl Session {
         let library = self.library().filter(|name| !name.is_empty());
         library.or(self.name()).is_some_and(|name| name.starts_with(b"ioredis"))
             || library.is_none() && !self.is_proxied && self.logs_in_in_lower_case && self.checks_readiness
+    }
+
+    fn asker(&self) -> Asker {
+        match self.library {
+            _ if self.name().is_some_and(|it| it.starts_with(b"ioredis-cluster(refresher)")) => {
+                Asker::IoredisRefresher
+            }
+            Some(_) => Asker::Library,
+            None => Asker::Nameless,
+        }
     }
 
     /// Whether it is in the middle of neither a request nor a transaction.
@@ -315,7 +325,7 @@ impl Session {
                 return Err(not_in_a_transaction(spec));
             }
             Kind::Query(query) => Command::Answered(
-                discovery::answer(query, &arguments, self.library.is_some(), server).to_bytes(self.protocol),
+                discovery::answer(query, &arguments, self.asker(), server).to_bytes(self.protocol),
             )
             .into(),
             Kind::Control(control) => return self.control(control, spec, &arguments, server),

@@ -9,6 +9,9 @@ use ebb_protocol::slots::SLOTS;
 
 use crate::reply::Reply;
 
+/// ioredis has it in a range of its own. So a `MOVED` that names it takes only the redirected call to another node.
+pub const SPARE_SLOT: u16 = 0;
+
 /// The map that one node shows to one client.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topology {
@@ -70,6 +73,16 @@ impl Topology {
             Reply::Array(it.ends().into_iter().chain(it.addresses().map(describe)).collect())
         };
         Reply::Array(self.ranges.iter().map(range).collect())
+    }
+
+    /// The same for ioredis's own use. It keeps its connections to the nodes of every range, but routes a slot by the last
+    /// range that has it. So its standbys are in a range that the next one overrides, and `scaleReads` sends them nothing.
+    pub(crate) fn slots_for_ioredis(self) -> Reply {
+        let [whole] = &self.ranges[..] else { return self.slots() };
+        let served = |slots| SlotRange { slots, primary: whole.primary, standbys: Vec::new() };
+        let (spare, rest) = (SPARE_SLOT..=SPARE_SLOT, SPARE_SLOT + 1..=*whole.slots.end());
+        let overridden = SlotRange { slots: spare.clone(), ..whole.clone() };
+        Self { ranges: vec![overridden, served(spare), served(rest)], ..self }.slots()
     }
 
     /// `CLUSTER SHARDS`. What Redis calls a shard is everything that one primary leads.

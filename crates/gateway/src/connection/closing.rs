@@ -94,6 +94,7 @@ impl<S> Connection<S> {
         if self.closing.cohort.is_none() && self.side_port.is_none() && super::stops_over(&self.session) {
             let source = backend.source();
             self.closing.cohort = Some(backend.moves(|moves, now| moves.join_cohort(source, now)));
+            self.has_a_spare_slot = backend.moves(|moves, _| moves.features.has(Feature::RedirectFences));
         }
     }
 

@@ -130,6 +130,11 @@ impl<S> Connection<S> {
         if begins_a_send && self.had_better_await_a_lone_pilot(departure, now) {
             departure.drain_again(now);
         }
+        if matches!(departure.state, State::Serving | State::Draining(_))
+            && self.may_be_a_pools_read_at_a_standby(request)
+        {
+            departure.state = State::Sealed;
+        }
         if departure.state == State::Sealed {
             let is_due = departure.order.stage >= Stage::Redirect
                 || departure.is_redirected

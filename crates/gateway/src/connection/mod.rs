@@ -162,7 +162,9 @@ pub struct Connection<S> {
     welcome: Welcome,
     was_pinged_as_a_spare: bool,
     /// It came from an earlier process, and had only read.
-    may_be_at_a_standby: bool,
+    is_an_inherited_reader: bool,
+    /// It is ioredis's, and was made when every gateway's maps had the [spare slot](ebb_resp::SPARE_SLOT).
+    has_a_spare_slot: bool,
     replica_reader: Option<InUse>,
     watching: Watching,
     departure: Option<Box<Departure>>,
@@ -223,7 +225,8 @@ impl<S> Connection<S> {
             stopover: Stopover::default(),
             welcome: Welcome::default(),
             was_pinged_as_a_spare: false,
-            may_be_at_a_standby: false,
+            is_an_inherited_reader: false,
+            has_a_spare_slot: false,
             replica_reader: None,
             watching: Watching::default(),
             departure: None,

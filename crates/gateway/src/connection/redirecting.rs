@@ -9,7 +9,7 @@ use ebb_protocol::Time;
 use ebb_protocol::format::Feature;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::Operation;
-use ebb_resp::Request;
+use ebb_resp::{Request, SPARE_SLOT};
 
 use super::arrival::digest;
 use super::departure::{Departure, State};
@@ -68,6 +68,8 @@ pub(super) struct Redirects {
     last_sent_at: Option<Time>,
     /// The gateway reaches too few others to count on an answer.
     is_cut_off: bool,
+    /// Its redirects to a stopover name the [`SPARE_SLOT`], so that no new call can come between their resends.
+    names_the_spare_slot: bool,
 }
 
 fn moved(slot: u16, node: SocketAddr, must_reload: bool) -> Bytes {
@@ -165,7 +167,8 @@ impl<S> Connection<S> {
         if let Some(Departure { state, pilot, .. }) = cut.filter(|_| !self.closing.has_ended_its_stream()) {
             let holds_later_replies = *state == State::Piloting && pilot.end < Some(self.bytes_read);
             if holds_later_replies { Doubted::AllWritesUnlessResent } else { Doubted::AllWrites }
-        } else if self.pauses.has_sent_ahead && !self.library.is_pooled {
+        } else if !self.library.is_pooled {
+            // Nothing shows that a client awaits its replies: this may be the first time that it doesn't.
             Doubted::EqualRequests
         } else {
             Doubted::Nothing
@@ -188,6 +191,23 @@ impl<S> Connection<S> {
         is_a_stream && count > 1 || self.pauses.has_sent_ahead && may_come_in_parts()
     }
 
+    /// Due before an application for ioredis's stopover. Returns whether a new call could still shift equal writes there,
+    /// as when a proxy cuts their redirects. With only two, a fence refuses the second.
+    fn keep_new_calls_from_stopover(&mut self, have_some_left: bool) -> bool {
+        let redirects = &mut **self.redirects.get_or_insert_default();
+        let answered = redirects.answered.iter().flat_map(|(held, _)| held);
+        let together = Vec::from_iter(answered.chain(redirects.unasked.iter().map(|(held, _)| held)));
+        // The rest of a pipeline must get the same redirect as its start.
+        if !have_some_left {
+            redirects.names_the_spare_slot = self.has_a_spare_slot && together.len() > 1;
+        }
+        let may_be_followed = |it: &&&Held| !redirects.names_the_spare_slot || it.slot == SPARE_SLOT;
+        let writes = together.iter().filter(may_be_followed).filter(|it| it.is_write);
+        let mut digests = Vec::from_iter(writes.map(|it| it.digest));
+        digests.sort_unstable();
+        digests.windows(3).any(|it| it[0] == it[2])
+    }
+
     /// Due after requests have been parsed.
     pub(super) fn apply_for_tickets(&mut self, backend: &mut impl Backend, now: Time)
     where
@@ -200,6 +220,8 @@ impl<S> Connection<S> {
         let (library, is_unlisted) = (self.current_library(), |node| node == SidePort::UNLISTED.at(gateway));
         let is_for_a_stopover = (library.stops_over || library.resends_in_any_order) && is_unlisted(node);
         let have_some_left = self.redirects.as_ref().and_then(|it| it.last_sent_at) >= Some(since);
+        let may_be_shifted =
+            library.stops_over && is_for_a_stopover && self.keep_new_calls_from_stopover(have_some_left);
         let (can_fence, is_cut_off, hand_over_age) = backend.moves(|moves, now| {
             (moves.features.has(Feature::RedirectFences), moves.is_cut_off, now - moves.hand_over_began)
         });
@@ -218,7 +240,9 @@ impl<S> Connection<S> {
                 || library.stops_over && is_for_a_stopover && have_some_left,
             equal_writes: match library {
                 _ if library.resends_in_any_order => EqualWrites::MaySwap,
-                _ if is_for_a_stopover && self.may_call_amid_redirects(node, have_some_left) => {
+                _ if may_be_shifted
+                    || is_for_a_stopover && self.may_call_amid_redirects(node, have_some_left) =>
+                {
                     EqualWrites::MayShift
                 }
                 _ if library.is_pooled || is_for_a_stopover => EqualWrites::KeepTheirOrder,
@@ -284,6 +308,9 @@ impl<S> Connection<S> {
                 *refused_at = refused_at.filter(|at| *at >= target.since).or(Some(now));
             }
             let must_reload = is_watch && self.library.resends_in_any_order;
+            let names_the_spare_slot = self.redirects.as_ref().is_some_and(|it| it.names_the_spare_slot)
+                && target.node == SidePort::UNLISTED.at(target.gateway);
+            let slot = if names_the_spare_slot { SPARE_SLOT } else { slot };
             let reply = match may_go {
                 true if answer.get().is_some() && !is_watch && self.is_to_mark_its_resends() => {
                     format!("-ASK {slot} {}:{}\r\n", target.node.ip(), target.node.port()).into()

@@ -6,11 +6,12 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use bytes::Bytes;
 use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
 use ebb_resp::Request;
 
-use super::redirecting::Target;
+use super::redirecting::{OVERTAKEN, Target};
 use super::verdict::Gate;
 use super::{Backend, Connection, shares_replicas};
 use crate::block::SidePort;
@@ -35,7 +36,7 @@ impl<S> Connection<S> {
     /// For one that comes from an earlier process. Release 0.4.0 showed clients replicas to read from, and kept no note of
     /// `READONLY`. Such a connection outlives any upgrade, and only a write shows that a connection isn't one.
     pub(super) fn inherit_welcome(&mut self) {
-        self.may_be_at_a_standby = !self.has_sent_a_write;
+        self.is_an_inherited_reader = !self.has_sent_a_write;
         self.welcome = if self.has_sent_a_write { Welcome::Resident } else { Welcome::Unknown };
     }
 
@@ -87,6 +88,19 @@ impl<S> Connection<S> {
             && !request.may_write()
     }
 
+    /// Its client may have a map of release 0.4.0, and have sent the write before it to another gateway. Or it may have
+    /// stayed here with all its connections. A hand-over suits both, and the read must not run before that.
+    pub(super) fn may_be_a_pools_read_at_a_standby(&self, request: &Request) -> bool {
+        let is_a_reader = self.is_an_inherited_reader || self.session.reads_from_replicas();
+        let is_unwelcomed = matches!(self.welcome, Welcome::Unknown | Welcome::Asking(..));
+        // Every map has replicas for that slot.
+        let is_by_any_map = self.session.reads_from_replicas() && request.slot() == 0;
+        self.current_library().is_pooled
+            && is_a_reader
+            && is_unwelcomed
+            && !(is_by_any_map || self.has_sent_a_write || request.may_write())
+    }
+
     /// `None` if it may be served here.
     pub(super) fn gate_stray(
         &mut self,
@@ -115,23 +129,20 @@ impl<S> Connection<S> {
             _ => {}
         }
         let caller = self.caller(backend.source());
-        if self.may_be_at_a_standby && !matches!(self.welcome, Welcome::Asking(..)) {
-            // A pool writes over other connections, which a redirect would have it close.
-            let has_written = match self.library.is_pooled {
-                true => backend.moves(|moves, now| moves.has_writers(caller, now))?,
-                false => false,
-            };
-            if has_written || request.may_write() {
-                self.welcome = Welcome::Resident;
-                return None;
-            }
+        let is_redirected = matches!(self.welcome, Welcome::Asking(..)) && !self.library.is_pooled;
+        if self.is_an_inherited_reader && request.may_write() && !is_redirected {
+            self.welcome = Welcome::Resident;
+            return None;
         }
         // Only that slot has replicas in its map.
         let may_be_for_a_replica = self.session.reads_from_replicas()
             && (request.slot() == 0 || self.replica_reader.is_some())
             && !request.may_write();
         let (may_be_scattered, library) = (
-            self.may_be_at_a_standby || may_be_for_a_replica || self.is_to_a_spare(),
+            self.is_an_inherited_reader
+                || self.may_be_a_pools_read_at_a_standby(request)
+                || may_be_for_a_replica
+                || self.is_to_a_spare(),
             self.current_library(),
         );
         // A pool closes its other connections at a redirect, and sends their writes again.
@@ -155,6 +166,16 @@ impl<S> Connection<S> {
             }
         };
         match answer {
+            // A redirect would have a pool that writes here close those connections, and send their writes again.
+            Some(is_served)
+                if is_served == &[true]
+                    && self.may_be_a_pools_read_at_a_standby(request)
+                    && backend.moves(|moves, now| moves.may_have_writers(caller, now)) =>
+            {
+                backend.moves(|moves, _| moves.ask_for_a_spread());
+                let may_wait = now < self.end_of_wait(since);
+                Some(if may_wait { Gate::Wait } else { Gate::SendAway(Bytes::from_static(OVERTAKEN)) })
+            }
             Some(is_served) if is_served == &[true] => {
                 // A node that redis-py doesn't know takes the place of the slot's replicas too.
                 let is_unlisted = self.is_redis_py() && backend.has_side_ports(gateway);

@@ -99,6 +99,7 @@ pub struct Moves {
     is_handing_over: bool,
     /// Of the latest one.
     pub(crate) hand_over_began: Time,
+    is_asked_to_spread: bool,
     /// This gateway is losing its clients because it is isolated or slow.
     pub is_cut_off: bool,
     /// Another process has some of this gateway's connections, so no barrier is passed. Its asker repeats it.
@@ -109,7 +110,7 @@ pub struct Moves {
 pub struct Errands {
     pub letters: Vec<Letter>,
     pub barriers: Vec<Barrier>,
-    /// A client that belongs elsewhere never pauses, so its neighbours there wait until it is handed over.
+    /// Requests wait until a client that belongs elsewhere is handed over.
     pub must_spread: bool,
 }
 
@@ -141,6 +142,7 @@ impl Moves {
             introduce_at: None,
             is_handing_over: false,
             hand_over_began: Time::ZERO,
+            is_asked_to_spread: false,
             is_cut_off: false,
             is_divided: false,
         }
@@ -227,10 +229,14 @@ impl Moves {
         self.stopovers.begin(caller, from)
     }
 
-    /// Whether the caller writes here. That isn't known while another process has some of the connections.
-    pub(crate) fn has_writers(&self, caller: Caller, now: Time) -> Option<bool> {
-        let since = now.saturating_sub(SERVED_FOR);
-        (!self.is_divided).then(|| self.tickets.recent.has_written(caller.hash(), since))
+    /// Whether the caller may write here. That isn't known while another process has some of the connections.
+    pub(crate) fn may_have_writers(&self, caller: Caller, now: Time) -> bool {
+        self.is_divided || self.tickets.recent.has_written(caller.hash(), now.saturating_sub(SERVED_FOR))
+    }
+
+    /// For a client that belongs elsewhere, and that only a hand-over can move safely.
+    pub(crate) fn ask_for_a_spread(&mut self) {
+        self.is_asked_to_spread = true;
     }
 
     pub(crate) fn home(&self, client: Source) -> Option<SocketAddr> {
@@ -392,6 +398,7 @@ impl Moves {
         let is_busy = self.barriers.is_busy()
             || self.pilots.is_busy()
             || self.applications.is_busy()
+            || self.is_asked_to_spread
             || !self.answers.is_empty();
         is_busy.then_some(STEP).or(self
             .introduce_at
@@ -446,7 +453,9 @@ impl Moves {
         letters.extend(self.report_watches(now));
         let notes = self.notes.step(&self.ranking, now).into_iter();
         letters.extend(notes.map(|(to, message)| Letter { from, to, message: Message::Notes(message) }));
-        let must_spread = self.barriers.has_held_one_up(now) && !(self.is_handing_over || self.is_divided);
+        let is_asked = std::mem::take(&mut self.is_asked_to_spread);
+        let must_spread =
+            (self.barriers.has_held_one_up(now) || is_asked) && !(self.is_handing_over || self.is_divided);
         Errands { letters, barriers: std::mem::take(&mut self.barriers.fresh), must_spread }
     }
 }

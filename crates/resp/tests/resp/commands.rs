@@ -140,6 +140,13 @@ fn the_map_has_one_primary_which_only_tools_see_under_two_names() {
     assert!(connection.say("CLUSTER SHARDS").starts_with("*1 *4 $5 slots *2 :0 :16383 $5 nodes *2"));
     assert!(connection.say("CLUSTER INFO").contains("cluster_state:ok"));
     assert_eq!(connection.say("CLUSTER MYID; CLUSTER KEYSLOT foo; DBSIZE"), format!("$40 {own} :12182 :42"));
+
+    let (primary, replica) =
+        (format!("*3 $9 127.0.0.1 :7002 $40 {one}"), format!("*3 $9 127.0.0.1 :7003 $40 {standby}"));
+    assert_eq!(
+        connection.say("CLIENT SETNAME ioredis-cluster(refresher); CLUSTER SLOTS"),
+        format!("+OK *3 *4 :0 :0 {primary} {replica} *3 :0 :0 {primary} *3 :1 :16383 {primary}")
+    );
 }
 
 #[test]

@@ -28,6 +28,7 @@ pub struct Gateway {
     number: usize,
     pub moves: Rc<RefCell<Moves>>,
     clients: Vec<(Source, Connection<End>, Forwarded)>,
+    pub must_spread: bool,
     pulse: Pulse,
     accepted: u64,
     scratch: Vec<u8>,
@@ -56,6 +57,7 @@ impl Gateway {
             number,
             moves,
             clients: Vec::new(),
+            must_spread: false,
             pulse: Pulse::default(),
             accepted: 0,
             scratch: vec![0; 16 << 10],
@@ -70,7 +72,8 @@ impl Gateway {
     }
 
     pub fn run_errands(&mut self, now: Time) -> Vec<Letter> {
-        let Errands { letters, barriers, .. } = self.moves.borrow_mut().step(now);
+        let Errands { letters, barriers, must_spread } = self.moves.borrow_mut().step(now);
+        self.must_spread |= must_spread;
         for barrier in &barriers {
             for (source, connection, _) in &mut self.clients {
                 connection.put_behind(barrier, *source);

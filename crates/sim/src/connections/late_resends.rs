@@ -35,7 +35,7 @@ pub fn run(seed: u64) -> Result<Summary, Broken> {
 fn equal_calls_pass_a_redirected_one(random: &mut Random) -> (Move, Line) {
     let library = *["unheard-of", "node-redis", NAMELESS].choose(random).expect("there are some");
     let (mut it, mut old) = Move::at_rest(library, false, random.random_range(1..20));
-    if library == NAMELESS {
+    if random.random() {
         send_ahead(&mut it, &mut old);
     }
     it.seal();
@@ -49,7 +49,7 @@ fn equal_calls_pass_a_redirected_one(random: &mut Random) -> (Move, Line) {
     (it, new)
 }
 
-/// Only that shows a nameless client to be one that doesn't await its replies.
+/// It shows itself to be one that doesn't await its replies.
 fn send_ahead(it: &mut Move, line: &mut Line) {
     it.is_store_stalled = true;
     it.keep_calling(line, 200);

@@ -64,8 +64,12 @@ impl Move {
 
     pub fn seal(&mut self) {
         self.gateways.iter().for_each(|gateway| gateway.hear_of(NEW, self.now));
+        self.hand_over_for(Purpose::Seal);
+    }
+
+    fn hand_over_for(&mut self, purpose: Purpose) {
         self.gateways[OLD].moves.borrow_mut().set_handing_over(true, self.now);
-        self.hand_over = Some(HandOver::new(Purpose::Seal, 1, address(OLD), self.now));
+        self.hand_over = Some(HandOver::new(purpose, 1, address(OLD), self.now));
     }
 
     pub fn open(&mut self, to: usize) -> Line {
@@ -91,6 +95,9 @@ impl Move {
                 }
                 letters.extend(gateway.run_errands(now));
                 gateway.step(&mut self.store, self.is_store_stalled, now);
+            }
+            if self.gateways[OLD].must_spread && self.hand_over.is_none() {
+                self.hand_over_for(Purpose::Spread);
             }
             if let Some(work) = self.hand_over.as_mut().filter(|_| now.as_millis() % 10 == 0) {
                 let old = &mut self.gateways[OLD];

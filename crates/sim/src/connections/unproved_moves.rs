@@ -100,83 +100,107 @@ fn a_seal_leaves_ioredis_open_if_it_started_while_its_maps_had_a_spare() {
     }
 }
 
-/// The client's own gateway is the old one. Its first replies on each of these connections come from an earlier process.
+/// The client's own gateway is the new one. Its first replies on each of these connections come from an earlier process.
 fn upgrade_under(library: &'static str, earlier: &[&[&str]]) -> (Move, Vec<Line>) {
-    let (mut it, _) = Move::at_rest(library, false, 1);
-    // It made them while that gateway was its own.
-    it.gateways[NEW].hear_of(NEW, it.now);
-    it.wait(4000);
+    let (mut it, _) = Move::at_rest("neighbour", false, 1);
+    it.who.1 = library;
     let mut lines = Vec::<Line>::new();
     for request in earlier {
-        let mut line = it.open(NEW);
+        let mut line = it.open(OLD);
         line.send(&[(request, None)], it.now);
         it.wait(1000);
         it.read(&mut line);
         lines.push(line);
     }
-    it.gateways[NEW].hear_of(OLD, it.now);
+    it.gateways.iter().for_each(|gateway| gateway.hear_of(NEW, it.now));
     it.wait(10_000);
-    it.gateways[NEW].upgrade(it.now);
+    it.gateways[OLD].upgrade(it.now);
     it.wait(10_000);
     (it, lines)
 }
 
-fn first_reply_after_an_upgrade(library: &'static str, earlier: &[&[&str]]) -> String {
-    let (mut it, mut lines) = upgrade_under(library, earlier);
-    lines[0].send(&[READ], it.now);
-    it.wait(1000);
-    lines[0].next_reply().unwrap()
+fn next_reply(line: &mut Line) -> String {
+    std::iter::from_fn(|| line.next_reply()).find(|it| !it.starts_with('>')).unwrap()
 }
 
 #[test]
 fn an_inherited_connection_that_has_only_read_may_be_to_a_standby() {
     let (read, write) = (&["GET", "other"][..], &["INCR", "other"][..]);
-    let is_redirected =
-        |library, earlier: &[_]| first_reply_after_an_upgrade(library, earlier).starts_with("-MOVED");
+    let is_redirected = |library, earlier: &[_]| {
+        let (mut it, mut lines) = upgrade_under(library, earlier);
+        lines[0].send(&[READ], it.now);
+        it.wait(1000);
+        next_reply(&mut lines[0]).starts_with("-MOVED")
+    };
     for library in ["node-redis", "ioredis", "redis-rs", "redis-py"] {
         assert!(is_redirected(library, &[read]), "{library}");
         assert!(!is_redirected(library, &[write]), "{library}");
     }
     assert!(is_redirected("node-redis", &[read, write]));
-    assert!(!is_redirected("redis-py", &[read, write]), "it would close its writer's connection");
+}
+
+/// A redirect would have it close its writer's connection, and send that write again.
+#[test]
+fn a_pool_that_has_stayed_through_an_upgrade_gets_no_redirect_while_it_has_a_write_under_way() {
+    let (mut it, mut lines) = upgrade_under("redis-py", &[&["GET", "other"], &["INCR", "other"]]);
+    it.is_store_stalled = true;
+    lines[1].send(&[(&["INCR", "other"], None)], it.now);
+    lines[0].send(&[READ], it.now);
+    it.wait(1000);
+    assert_eq!(lines[0].next_reply(), None);
+    it.is_store_stalled = false;
+    it.wait(1000);
+    assert!(next_reply(&mut lines[1]).starts_with(':') && next_reply(&mut lines[0]).starts_with("-MOVED"));
 }
 
 /// Its pipeline is a write and a read of one key, and the network holds up the write.
 #[test]
-#[ignore = "an open bug: README.md"]
 fn a_pools_read_at_a_standby_stays_behind_its_write_though_a_neighbour_writes_there() {
-    let (mut it, mut lines) = upgrade_under("redis-py", &[&["GET", "other"], &["INCR", "other"]]);
-    let mut own = it.open(OLD);
-    lines[0].send(&[READ], it.now);
-    it.wait(1000);
-    let read = lines[0].next_reply().unwrap();
-    it.call(&mut own, 1);
-    it.wait(1000);
-    it.read(&mut own);
-    assert!(read.starts_with('-') || it.counts.is_empty(), "it read {read:?} ahead of {:?}", it.counts);
+    for is_inherited in [true, false] {
+        let (mut it, mut lines) = upgrade_under("redis-py", &[&["GET", "other"], &["INCR", "other"]]);
+        if !is_inherited {
+            lines[0] = it.open(OLD);
+            lines[0].send(&[(&["READONLY"], None)], it.now);
+            it.wait(200);
+            it.read(&mut lines[0]);
+        }
+        lines[0].send(&[READ], it.now);
+        it.wait(1000);
+        let read = next_reply(&mut lines[0]);
+        assert!(read.starts_with("-MOVED"), "it read {read:?} ahead of its write");
+    }
 }
 
 /// They left in one segment, and it makes a new call after it has read the first.
 #[test]
-#[ignore = "an open bug: README.md"]
 fn ioredis_keeps_the_order_of_three_equal_writes_whose_redirects_a_proxy_cuts() {
-    let (mut it, mut old) = Move::begin("ioredis", false, 1);
-    it.call(&mut old, 3);
-    it.wait(100);
-    let (redirects, mut stopover) = (it.read(&mut old), it.open(STOPOVER));
-    it.follow(&mut stopover, &redirects[..1]);
-    it.call(&mut stopover, 1);
-    it.follow(&mut stopover, &redirects[1..]);
-    stopover.send(&[(&["READONLY"], None)], it.now);
-    it.wait(3000);
-    it.read(&mut stopover);
-    let new = it.open(NEW);
-    crate::verdict::catch(|| it.check(new)).unwrap();
+    for has_an_old_map in [false, true] {
+        let (mut it, mut old) = Move::at_rest("ioredis", false, 1);
+        if has_an_old_map {
+            it.gateways[OLD].upgrade(it.now);
+        }
+        it.seal();
+        it.wait(900);
+        it.call(&mut old, 3);
+        it.wait(100);
+        let (redirects, mut stopover) = (it.read(&mut old), it.open(STOPOVER));
+        it.follow(&mut stopover, &redirects[..1]);
+        let moves_only_the_spare_slot = !has_an_old_map && redirects[0].1.starts_with("-MOVED 0 ");
+        it.call(if moves_only_the_spare_slot { &mut old } else { &mut stopover }, 1);
+        it.follow(&mut stopover, &redirects[1..]);
+        stopover.send(&[(&["READONLY"], None)], it.now);
+        it.wait(3000);
+        it.read(&mut stopover);
+        it.read(&mut old);
+        assert!(has_an_old_map || it.counts.len() == 5, "only {:?} ran", it.counts);
+        let mut new = it.open(NEW);
+        it.keep_calling(&mut new, 5000);
+        crate::verdict::catch(|| it.check(new)).unwrap();
+    }
 }
 
 /// It has awaited every reply until then, as `redis-cli` does.
 #[test]
-#[ignore = "an open bug: README.md"]
 fn a_nameless_client_keeps_its_order_if_it_first_sends_ahead_as_it_is_redirected() {
     let (mut it, mut old) = Move::begin(NAMELESS, false, 1);
     it.call(&mut old, 1);
@@ -184,6 +208,7 @@ fn a_nameless_client_keeps_its_order_if_it_first_sends_ahead_as_it_is_redirected
     let (redirects, mut new) = (it.read(&mut old), it.open(NEW));
     it.keep_calling(&mut new, 100);
     it.follow(&mut new, &redirects);
+    it.keep_calling(&mut new, 5000);
     crate::verdict::catch(|| it.check(new)).unwrap();
 }
 
