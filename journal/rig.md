@@ -48,6 +48,18 @@ the `links` one wrote its keys in the order of their slots. **Take the baseline 
 - A large copy stays with a slow source. With one leaver's link at 12 MB/s, the shrink took 269 s, though two other replicas could have sent it.
 - Comparisons suffer most from a busy machine. `--compare` took 67 s at a load of 83, and 144 s at 273, where one such shard had taken 13 to 20 s.
 
+### Again, with less load
+
+The same program at a load average of 40 to 50, with values of 16 KiB, one run each. Large values cut a run to under two minutes, though they hide the cost of comparing rows. The smaller size
+takes 65 s and shows the same effects, so use it to try a change. An idle machine was still not to be had, which the p99 before shows.
+
+| | Over the roofline | Drain; then reading back, s | Write p99 before; in each 5 s, ms |
+|---|---|---|---|
+| `links --value-size 16KiB` | 1.17 | 26.0; 3.1 | 15; 909, 24, 20, 26, 24, 22 |
+| `disks --value-size 16KiB` | 2.04 | 12.1; 11.9 | 13; 87, 11, 67, 37, 39 |
+| `links`, also with `--data 400MB --large-size 1.5GB` | 1.18 | 13.6; 1.5 | 16; 56, 8, 13 |
+| `disks`, the same | 2.11 | 6.3; 6.3 | 15; 77, 93, 17 |
+
 ## The simulator
 
 `ebb-drain-sim` now runs until the proof passes. A store in memory compares and reads back at once, so the simulated machine holds a comparison's report until all three
@@ -68,7 +80,7 @@ ebb-drain-sim --from 10 --to 6 --shards 64 --gigabytes 0.3 --large-shards 1 --sp
 So the drain and the reading back agree within about 10% on the presets. **The cost of comparing is not confirmed,** since the rig's threads were short of processors.
 
 At first, readers shared a machine equally with its streams. At 9 GB a member, reading back then outlasted the drain by 10 s, where 90 real machines had ended 1.5 s after
-the last byte. Readers now come first, and it is 0.1 s.
+the last byte. With readers first it was 0.1 s, but see below.
 
 | 7.2 TB, one run each, with `--speed 1100 --pair 600 --spread 0.1` | In all, s | Drain | Then comparisons | Then reading back |
 |---|---|---|---|---|
@@ -76,7 +88,9 @@ the last byte. Readers now come first, and it is 0.1 s.
 | `--slow-source 100` | 632 | 173 | 458 | 182 |
 | `--disk 250` | 2,444 | 2,418 | 0 | 25 |
 
-Don't trust the last row. It moved 1.48 times the least bytes, and we didn't find out why. Readers that come first may starve copies on a shared disk until they are begun
-again, which a real disk would not do.
+The last row moved 1.48 times the least bytes, and that was the simulator's fault. Its readers came first, and took all of a disk whenever the time left looked short. The
+receiver's copies then stood still, so the leader took it for slow and began them again elsewhere. A real disk shares itself among
+its threads. At a third of the size (`--from 30 --to 18 --shards 680 --disk 250`), readers that come first moved 1.451 times the least in 2,256 s, and readers that share
+equally 1.006 times in 929 s, with 1,107 s of reading back after it. They share again now. So reading must never be given priority over copies on one disk.
 
 The two older tests stop at the drain's end, as they did. With two new ones and `mimalloc`, the tests took 460 s of processor time, against 534 before, side by side.

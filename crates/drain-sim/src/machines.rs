@@ -178,12 +178,13 @@ impl Hardware for Machines {
             machine.drift +=
                 DRIFT.0 * (6.0 * pull).sqrt() * world.random.random_range(-1.0..1.0) - machine.drift * pull;
         }
-        // Readers pace themselves, and a thread gets its processor however many streams there are. So they come first.
         let (mut resources, readers) = (Resources::of(world), Reading::readers(world));
-        let demands =
+        let mut demands =
             Vec::from_iter(readers.iter().map(|reader| resources.to_read(reader.member, reader.most)));
-        Reading::advance(world, &readers, &resources.take(&demands));
-        let rates = resources.take(&copy_demands(world, &resources));
+        demands.extend(copy_demands(world, &resources));
+        let rates = resources.take(&demands);
+        let (read, rates) = rates.split_at(readers.len());
+        Reading::advance(world, &readers, read);
         world.hardware.all.iter_mut().zip(resources.loads()).for_each(|(machine, load)| machine.load = load);
 
         let streams = Vec::from_iter(world.streams().iter().map(|it| (it.to, it.request, it.missing_bytes)));
