@@ -141,6 +141,8 @@ pub enum Command {
 pub struct Terms {
     /// Its spec is the live one, edited. So it holds no old value by mistake, and brings no file up to date.
     pub is_edit: bool,
+    /// For this change, in place of the spec's.
+    pub limits: crate::Limits,
 }
 
 impl Command {

@@ -46,6 +46,10 @@ pub enum Action {
     Cancel,
     Pause,
     Resume,
+    /// Reverses a finished rollout, or each cluster's change of this number, or else its latest.
+    Undo {
+        change: Option<u64>,
+    },
 }
 
 /// A [`Scale`] that may leave the size as it is.

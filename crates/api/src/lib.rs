@@ -42,7 +42,7 @@ pub use fleet::{Action, Resize, Retirement, Selection, selects};
 pub use home::{ControllerList, Credentials, Home};
 pub use identity::{AuthorityRecord, IDENTITY_PATH, IdentityCall, Issued};
 pub use judgement::{Harm, Safety, State};
-pub use metrics::{GatewayName, GatewayReport, OperatorMetrics, Passes};
+pub use metrics::{GatewayName, GatewayReport, Measured, OperatorMetrics, Passes};
 pub use names::{OPERATOR_POD, closest, member_name, split_member_name, validate_name};
 pub use object::*;
 pub use objects::{Change, Objects, Snapshot};

@@ -63,3 +63,10 @@ pub struct GatewayReport {
     #[serde(default)]
     pub certificate_problem: Option<String>,
 }
+
+/// What the orchestrator has measured of one cluster since its last review.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Measured {
+    /// At the gateways. `None` with too few requests to tell.
+    pub p99_micros: Option<u64>,
+}

@@ -14,8 +14,8 @@ use ebb_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, Host, Ledger, Moved, OperatorLease, OperatorState, Pod, Record, RecordKey, RequestRecord,
-    Rollout, RolloutTurn, Secret, Shown, Stage, Uid, Volume, member_name, split_member_name,
+    Cluster, Host, Ledger, Moved, OperatorLease, OperatorState, PastChange, Pod, Record, RecordKey,
+    RequestRecord, Rollout, RolloutTurn, Secret, Shown, Stage, Uid, Volume, member_name, split_member_name,
 };
 
 /// Every object, by name. The orchestrator holds the original, and a [`crate::Watch`] a filtered copy.
@@ -43,6 +43,8 @@ pub struct Objects {
     pub moved: BTreeMap<String, Moved>,
     /// The most that each cluster's recovery may lose. No watch has it either.
     pub shown: BTreeMap<String, Shown>,
+    /// Each cluster's latest changes, oldest first. No watch has them either.
+    pub histories: BTreeMap<String, Vec<PastChange>>,
     /// A host's watch has those for its folder and its labels, and other watches none.
     pub records: BTreeMap<RecordKey, RequestRecord>,
 }
@@ -67,6 +69,7 @@ pub enum Change {
     Moved(String, Option<Moved>),
     Request(RecordKey, Option<Box<RequestRecord>>),
     Shown(String, Option<Shown>),
+    History(String, Option<Vec<PastChange>>),
 }
 
 impl Change {
@@ -83,6 +86,7 @@ impl Change {
                 | Rollout(_, None)
                 | Moved(_, None)
                 | Shown(_, None)
+                | History(_, None)
                 | Request(_, None)
         )
     }
@@ -115,6 +119,7 @@ impl Change {
             | Change::Rollout(..)
             | Change::Moved(..)
             | Change::Shown(..)
+            | Change::History(..)
             | Change::Request(..) => None,
         }
     }
@@ -139,6 +144,7 @@ impl Objects {
             Change::Address(name, address) => self.set_address(&name, address),
             Change::Lease(lease) => self.lease = lease,
             Change::Shown(name, shown) => set(&mut self.shown, name, shown),
+            Change::History(name, history) => set(&mut self.histories, name, history),
             Change::Moved(name, moved) => set(&mut self.moved, name, moved),
             Change::Request(key, record) => set(&mut self.records, key, record.map(|record| *record)),
             Change::Rollout(name, rollout) => set(&mut self.rollouts, name, rollout.map(|rollout| *rollout)),
@@ -163,6 +169,7 @@ impl Objects {
                 Change::Rollout(name.clone(), self.rollouts.get(name).cloned().map(Box::new))
             }
             Change::Shown(name, _) => Change::Shown(name.clone(), self.shown.get(name).cloned()),
+            Change::History(name, _) => Change::History(name.clone(), self.histories.get(name).cloned()),
             Change::Moved(name, _) => Change::Moved(name.clone(), self.moved.get(name).copied()),
             Change::Request(key, _) => {
                 Change::Request(key.clone(), self.records.get(key).cloned().map(Box::new))

@@ -129,6 +129,9 @@ pub enum Query {
     Compare {
         cluster: String,
     },
+    History {
+        cluster: Option<String>,
+    },
 }
 
 /// Which objects a watch copies.

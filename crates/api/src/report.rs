@@ -178,8 +178,14 @@ pub struct Drain {
     /// What the members that stay have yet to read back for the proof.
     #[serde(default)]
     pub bytes_to_read_back: u64,
-    /// Until the copies and that reading are done.
+    /// Until the copies and that reading are done, with the time for which its window or its objective holds them.
     pub eta_seconds: Option<f64>,
+    /// When its window opens, or its hold ends, while it waits for that.
+    #[serde(default)]
+    pub held_until: Option<Timestamp>,
+    /// What the running change keeps to.
+    #[serde(default, skip_serializing_if = "crate::Limits::is_empty")]
+    pub limits: crate::Limits,
 }
 
 /// Client traffic as the members see it.
@@ -212,6 +218,12 @@ pub struct Preview {
     #[serde(default)]
     pub bytes_to_read_back: u64,
     pub eta_seconds: Option<f64>,
+    /// The part of that time in which its window is closed.
+    #[serde(default)]
+    pub closed_seconds: f64,
+    /// What it will keep to.
+    #[serde(default, skip_serializing_if = "crate::Limits::is_empty")]
+    pub limits: crate::Limits,
     pub zones: Vec<ZonePreview>,
     /// Those that hold members afterwards, the fullest first.
     pub hosts: Vec<HostPreview>,

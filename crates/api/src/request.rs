@@ -121,6 +121,8 @@ pub enum Request {
     },
     /// From `ebb up --convert`. Answered with an `Outcome`.
     Convert(crate::Conversion),
+    /// From the orchestrator itself, every few seconds, by cluster.
+    Review(std::collections::BTreeMap<String, crate::Measured>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,6 +16,11 @@ pub fn bytes(bytes: u64) -> String {
     bytesize::ByteSize(bytes).display().iec().to_string()
 }
 
+/// To the second.
+pub fn time(at: jiff::Timestamp) -> String {
+    format!("{at:.0}")
+}
+
 /// `a, b, c`, cut short if there are many.
 pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
     const SHOWN: usize = 9;

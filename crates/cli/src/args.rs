@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use clap::{ArgGroup, Parser, Subcommand, ValueEnum};
 use ebb_api::{DrainRate, Period, Retirement, Size};
 
-use crate::flags::{DryRun, Yes, zone_counts};
+use crate::flags::{DryRun, Limits, Yes, zone_counts};
 use crate::output::Format;
 use crate::selection::{Clusters, Pace};
 
@@ -120,14 +120,16 @@ pub enum Change {
         #[arg(long)]
         force: bool,
         #[command(flatten)]
+        limits: Limits,
+        #[command(flatten)]
         pace: Pace,
         #[command(flatten)]
         yes: Yes,
         #[command(flatten)]
         mode: DryRun,
     },
-    /// Grow or shrink clusters, or change their drain rate or volume size
-    #[command(group = ArgGroup::new("change").required(true).multiple(true))]
+    /// Grow or shrink clusters, or change their drain rate, their volume size or a running change's limits
+    #[command(group = ArgGroup::new("change").required(true).multiple(true).args(["window", "max_p99", "hold"]))]
     Scale {
         #[command(flatten)]
         clusters: Clusters,
@@ -150,6 +152,8 @@ pub enum Change {
         #[arg(long, value_name = "HOST,...|auto", value_parser = retirement)]
         retire: Option<Retirement>,
         #[command(flatten)]
+        limits: Limits,
+        #[command(flatten)]
         pace: Pace,
         #[command(flatten)]
         yes: Yes,
@@ -164,6 +168,8 @@ pub enum Change {
         #[arg(long, conflicts_with = "at_once")]
         undo: bool,
         #[command(flatten)]
+        limits: Limits,
+        #[command(flatten)]
         pace: Pace,
         #[command(flatten)]
         mode: DryRun,
@@ -173,6 +179,9 @@ pub enum Change {
         name: String,
         #[arg(required = true, value_name = "MEMBER")]
         members: Vec<String>,
+        /// Keep them for this long once they are drained, so that `cancel` can still keep them
+        #[arg(long, value_name = "TIME")]
+        hold: Option<Period>,
         #[command(flatten)]
         mode: DryRun,
     },
@@ -180,6 +189,8 @@ pub enum Change {
     Rebalance {
         #[command(flatten)]
         clusters: Clusters,
+        #[command(flatten)]
+        limits: Limits,
         #[command(flatten)]
         pace: Pace,
         #[command(flatten)]
@@ -189,6 +200,22 @@ pub enum Change {
     Cancel {
         #[command(flatten)]
         clusters: Clusters,
+        #[command(flatten)]
+        mode: DryRun,
+    },
+    /// Reverse a finished change or rollout, and take back the hosts that it retired
+    Undo {
+        #[command(flatten)]
+        clusters: Clusters,
+        /// Its number in `ebb history` [default: the latest]
+        #[arg(long, value_name = "N")]
+        change: Option<u64>,
+        #[command(flatten)]
+        limits: Limits,
+        #[command(flatten)]
+        pace: Pace,
+        #[command(flatten)]
+        yes: Yes,
         #[command(flatten)]
         mode: DryRun,
     },
@@ -280,6 +307,8 @@ pub enum Read {
     },
     /// Show every removal: who asked, each stage's time, and the proofs
     Ledger { name: String },
+    /// List past changes, and which of them `undo` can reverse
+    History { name: Option<String> },
     /// Show the shard map
     Shards { name: String },
     /// Check now, as Ebb does daily, that the replicas of each shard hold the same rows

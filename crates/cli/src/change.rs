@@ -7,13 +7,13 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use ebb_api::{
     Action, Client, Command, Error, Home, Manifest, Outcome, PodSelection, Preview, RecoveryRequest, Resize,
-    Shown, parse_manifests, validate_name,
+    Shown, Terms, parse_manifests, validate_name,
 };
 use ebb_host::files;
 use serde::{Deserialize, Serialize};
 
 use crate::args::{Change, Delete};
-use crate::flags::DryRun;
+use crate::flags::{DryRun, Limits};
 use crate::outcome::show;
 use crate::output::{self, Format};
 use crate::selection::Clusters;
@@ -23,14 +23,18 @@ const FOR_REAL: DryRun = DryRun { dry_run: false };
 const LARGEST_SPEC_FILE: u64 = 4 << 20;
 
 pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
-    let asks = matches!(change, Change::Apply { yes, .. } | Change::Scale { yes, .. } if !yes.yes);
+    let asks = matches!(change, Change::Apply { yes, .. } | Change::Scale { yes, .. } | Change::Undo { yes, .. } if !yes.yes);
     let each = |clusters: Clusters, action| Command::Each { clusters: clusters.into(), action };
     let forced = |command: Command, force| if force { Command::Forced(command.into()) } else { command };
+    let limited = |command: Command, limits: Limits| {
+        let terms = Terms { limits: limits.into(), ..Terms::default() };
+        if terms == Terms::default() { command } else { Command::With { command: command.into(), terms } }
+    };
     let (command, DryRun { dry_run }) = match change {
-        Change::Apply { file, if_generation, force, pace, mode, .. } => {
+        Change::Apply { file, if_generation, force, limits, pace, mode, .. } => {
             let apply = Command::Apply { manifests: read_manifests(&file)?, if_generation };
             // Whoever names the generation has seen what it holds.
-            (forced(pace.of(apply), force || if_generation.is_some()), mode)
+            (limited(forced(pace.of(apply), force || if_generation.is_some()), limits), mode)
         }
         Change::Scale {
             clusters,
@@ -40,6 +44,7 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
             drain_rate,
             volume_size,
             retire,
+            limits,
             pace,
             mode,
             ..
@@ -53,14 +58,23 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
                 retire,
                 ..Resize::default()
             };
-            (pace.of(each(clusters, Action::Scale(resize))), mode)
+            (limited(pace.of(each(clusters, Action::Scale(resize))), limits), mode)
         }
-        Change::Retire { hosts, undo, pace, mode } => (pace.of(Command::Retire { hosts, undo }), mode),
-        Change::Replace { name, members, mode } => (Command::Replace { cluster: name, members }, mode),
+        Change::Retire { hosts, undo, limits, pace, mode } => {
+            (limited(pace.of(Command::Retire { hosts, undo }), limits), mode)
+        }
+        Change::Replace { name, members, hold, mode } => {
+            (limited(Command::Replace { cluster: name, members }, Limits { hold, ..Limits::default() }), mode)
+        }
+        Change::Undo { clusters, change, limits, pace, mode, .. } => {
+            (limited(pace.of(each(clusters, Action::Undo { change })), limits), mode)
+        }
         Change::Cancel { clusters, mode } => (each(clusters, Action::Cancel), mode),
         Change::Pause(clusters) => (each(clusters, Action::Pause), FOR_REAL),
         Change::Resume(clusters) => (each(clusters, Action::Resume), FOR_REAL),
-        Change::Rebalance { clusters, pace, mode } => (pace.of(each(clusters, Action::Rebalance)), mode),
+        Change::Rebalance { clusters, limits, pace, mode } => {
+            (limited(pace.of(each(clusters, Action::Rebalance)), limits), mode)
+        }
         Change::Maintenance(maintenance::Options {
             hosts,
             period: Some(period),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use clap::Args;
-use ebb_api::Size;
+use ebb_api::{Objective, Period, Size, Window};
 use ebb_protocol::slots::MAX_VALUE_BYTES;
 
 #[derive(Args, Clone, Copy)]
@@ -18,6 +18,26 @@ pub struct Yes {
     /// At a terminal, don't ask before removing over half of a cluster
     #[arg(short, long)]
     pub yes: bool,
+}
+
+/// What one change keeps to, in place of the spec's defaults.
+#[derive(Args, Default)]
+pub struct Limits {
+    /// Copy only in these hours, such as 'Mon-Fri 01:00-05:00 Europe/London', or `any`
+    #[arg(long, value_name = "HOURS")]
+    pub window: Option<Window>,
+    /// Slow the copies, and then hold them, while clients' p99 is over this, such as 50ms; or `none`
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    pub max_p99: Option<Objective>,
+    /// Keep the leavers for this long once they are drained, so that `cancel` can still keep them
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    pub hold: Option<Period>,
+}
+
+impl From<Limits> for ebb_api::Limits {
+    fn from(Limits { window, max_p99, hold }: Limits) -> Self {
+        ebb_api::Limits { window, max_p99, hold }
+    }
 }
 
 pub fn value_size(text: &str) -> Result<usize, String> {

@@ -76,6 +76,7 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
             records.iter_mut().for_each(|record| record.folder_remains_on = None);
             format.print(&records, |_| text.clone())
         }
+        Read::History { name } => format.print(&client.history(name).await?[..], view::history::list),
         Read::Compare { name } => crate::compare::run(client, &name, format).await,
         Read::Shards { name } => {
             let rows = client.shards(&name).await?;

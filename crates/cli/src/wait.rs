@@ -67,7 +67,15 @@ impl Patience {
         self.best = std::array::from_fn(|measure| self.best[measure].max(progress[measure]));
     }
 
+    /// A window opens by itself, and a hold ends.
+    fn note_holds<'a>(&mut self, statuses: impl IntoIterator<Item = &'a Status>) {
+        if statuses.into_iter().any(|it| it.drain.held_until.is_some() && !it.paused) {
+            self.renew();
+        }
+    }
+
     fn note_cluster(&mut self, status: &Status) {
+        self.note_holds([status]);
         let settled = status.members.iter().filter(|member| member.up && member.stage.is_none());
         let configs = Vec::from_iter(settled.filter_map(|member| member.config));
         let alike = |first| configs.iter().filter(|config| *config == first).count() as u64;
@@ -148,7 +156,9 @@ pub async fn safe_to_stop(
             progress.show(|| awaited.clone(), || view::lists::hosts(&hosts));
             if limit.is_none() && patience.left() < STANDSTILL / 2 {
                 // A drain may take hours before its first volume goes.
-                let moved = client.fleet().await.iter().flatten().map(|it| it.drain.bytes_moved).sum();
+                let fleet = client.fleet().await.unwrap_or_default();
+                patience.note_holds(&fleet);
+                let moved = fleet.iter().map(|it| it.drain.bytes_moved).sum();
                 let members: u64 = hosts.iter().map(|host| u64::from(host.members)).sum();
                 patience.note([moved, u64::MAX - members, 0, 0]);
             }
@@ -265,6 +275,10 @@ async fn follow_rollouts(
             }
             let sum = |measure: fn(&RolloutSummary) -> u64| summaries().map(measure).sum::<u64>();
             patience.note([sum(|it| it.done.into()), u64::MAX - sum(|it| it.bytes_left), 0, 0]);
+            if patience.limit.is_none() && patience.left() < STANDSTILL / 2 {
+                patience
+                    .note_holds(client.fleet().await.iter().flatten().filter(|it| names.contains(&it.name)));
+            }
             // A soak ends by itself, or else in a halt.
             if rollouts.iter().flat_map(|row| &row.clusters).any(|step| step.stage == StepStage::Soaking) {
                 patience.renew();

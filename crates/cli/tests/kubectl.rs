@@ -222,6 +222,31 @@ fn a_file_that_is_up_to_date_applies_whatever_a_scale_did_before() {
 }
 
 #[test]
+fn a_spec_sets_a_hold_and_an_annotation_undoes_a_change() {
+    let ebb = Ebb::with_three_members(4);
+    let kubectl = Kubectl::new(&ebb);
+    kubectl.ok("scale cluster db --replicas 4");
+    ebb.wait("db");
+    assert_eq!(kubectl.ok("get cluster db -o jsonpath={.status.history[*].number}"), "1 2");
+    kubectl.fails("annotate cluster db ebb/undo=last", "\"last\"");
+    kubectl.fails("annotate cluster db ebb/undo=1", "created");
+    kubectl.ok("annotate cluster db ebb/undo=2");
+    ebb.wait("db");
+    kubectl.ok("annotate cluster db ebb/undo=3");
+    ebb.wait("db");
+
+    kubectl.write_spec("members: 3, coordinators: 3, shards: 4, hold: 1h");
+    kubectl.ok("apply --server-side --force-conflicts -f db.yaml");
+    eventually("the hold", || ebb.status("db")["drain"]["heldUntil"].as_str().map(drop));
+    kubectl.fails(
+        r#"patch cluster db --type merge -p {"spec":{"window":"never"}}"#,
+        "\"never\" is not a window",
+    );
+    kubectl.ok(r#"patch cluster db --type merge -p {"spec":{"hold":null}}"#);
+    ebb.wait("db");
+}
+
+#[test]
 fn the_pods_of_a_lost_host_turn_unknown() {
     let ebb = Ebb::with_three_members(4);
     let kubectl = Kubectl::new(&ebb);

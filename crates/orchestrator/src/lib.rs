@@ -22,6 +22,7 @@ mod progress;
 pub mod recovery;
 mod relay;
 pub mod replica;
+mod review;
 mod rollouts;
 mod saving;
 mod server;

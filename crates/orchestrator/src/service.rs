@@ -219,7 +219,7 @@ impl Service {
         {
             let volume_size =
                 new_volume_sizes.get(&preview.name).unwrap_or(&snapshot.cluster.spec.volume_size);
-            ebb_plan::refine_preview(preview, &snapshot, volume_size.0, &placed);
+            ebb_plan::refine_preview(preview, &snapshot, volume_size.0, &placed, self.feed.now());
         } else {
             preview
                 .warnings
@@ -494,6 +494,16 @@ impl Service {
         };
         let in_slot_order = sharding.shards_from(0).filter_map(|(shard, _)| shards.get(usize::from(shard.0)));
         Ok(in_slot_order.map(row).collect())
+    }
+
+    /// Oldest first.
+    pub fn past_changes(&self, cluster: Option<&str>) -> Result<Vec<ebb_api::ChangeRow>> {
+        let objects = &self.feed.read().objects;
+        let named = cluster.map(|name| lookup::cluster(objects, name)).transpose()?;
+        let clusters = objects.clusters.values().filter(|it| named.is_none_or(|named| named.id == it.id));
+        let mut rows = Vec::from_iter(clusters.flat_map(|it| ebb_plan::history_rows(objects, it)));
+        rows.sort_by_key(|row| row.started_at);
+        Ok(rows)
     }
 
     pub fn events(&self, cluster: Option<&str>, after: u64) -> Result<Vec<Event>> {

@@ -148,6 +148,21 @@ pub fn go_back(
     Ok(admission)
 }
 
+/// Returns to the spec from before a finished change. Unlike a cancel, it must pass every check.
+pub fn undo(
+    snapshot: &Snapshot,
+    seen: Option<&Observation>,
+    before: Revision,
+    now: Timestamp,
+) -> Result<Admission> {
+    let world = World::new(snapshot, seen, now);
+    let shards = crate::shards::after_cancel(&world, before.spec.shards);
+    let spec = crate::history::with_guards_of(&world.cluster.spec, ClusterSpec { shards, ..before.spec });
+    check_min_members(world.cluster, &spec)?;
+    let zones = (before.layout.zones, before.layout.scaled_from);
+    admit(&world, spec, zones, world.cluster.requests.replace.clone(), Wording::ScaleCommand)
+}
+
 /// An origin that has taken over later keys may contradict itself. It then takes over the cluster's coordinators or its
 /// size too, or else both. Returns which, if any.
 pub fn reconcile_origin(origin: &mut Revision, cluster: &Cluster) -> Option<&'static str> {

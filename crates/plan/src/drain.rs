@@ -10,6 +10,7 @@ use ebb_protocol::admin::{Hindrance, Observation, Standing};
 use ebb_protocol::copy::USUAL_STREAMS;
 
 use crate::hindsight::Hindsight;
+use crate::limits;
 use crate::membership::Membership;
 use crate::removal::Seen;
 use crate::world::{Member, World};
@@ -49,7 +50,13 @@ fn receivers(world: &World, plan: &Membership) -> (u64, f64) {
 }
 
 fn cap(world: &World) -> u64 {
-    world.cluster.spec.drain_rate.bytes_per_second().unwrap_or(u64::MAX)
+    limits::cap(world).unwrap_or(u64::MAX)
+}
+
+/// A drain that is only starting, or between two copies, is taken to be no slower than `least`.
+pub fn present_rate_of_a_member(world: &World, least: u64) -> u64 {
+    let copied = world.observation.map_or(0, |seen| seen.copy_bytes_per_second);
+    (copied / receivers(world, &Membership::plan(world)).0).max(least).min(cap(world))
 }
 
 pub fn assumed_rate(world: &World, plan: &Membership) -> u64 {
@@ -109,7 +116,10 @@ pub fn next_milestone(world: &World) -> Option<Milestone> {
     if stretch < MILESTONE_INTERVAL || copied == 0 || seen.bytes_left == 0 || seen.is_registering() {
         return None;
     }
-    let undisturbed = stretch < MILESTONE_INTERVAL * 3 / 2 && stretch < leader_age(seen) && !is_held(world);
+    let undisturbed = stretch < MILESTONE_INTERVAL * 3 / 2
+        && stretch < leader_age(seen)
+        && !is_held(world)
+        && !seen.policy.paused;
     let measured = (copied as f64 / stretch.as_secs_f64()) as u64;
     // Copies arrive in bursts, so a stretch is believed alone only if the pace has plainly changed.
     let is_steady = measured.max(last.bytes_per_second) < measured.min(last.bytes_per_second) * SPEED_UP;
@@ -155,13 +165,19 @@ pub fn drain(world: &World, plan: &Membership, hindsight: Hindsight) -> Drain {
     let has_leavers = world.members().any(|member| !plan.keeps(member));
     let read_back = world.observation.filter(|_| has_leavers).map(|seen| seen.read_back).unwrap_or_default();
     let since_it_began = |operation: &Operation| copied.saturating_sub(operation.bytes_moved_before);
+    let is_under_way = world.cluster.requests.origin.is_some();
+    let limits = if is_under_way { limits::of_plan(world, plan) } else { Default::default() };
+    let on_copies = if plan.leavers.is_empty() { limits::on_copies(world) } else { limits.clone() };
+    let delay = |copies: f64| if bytes_left > 0 { limits::delay_of(world, &on_copies, copies) } else { 0.0 };
     Drain {
+        held_until: limits::window_opens(world).or_else(|| limits::hold(world)?.until),
+        limits: on_copies.or(&limits),
         bytes_moved: operation.map_or(0, since_it_began),
         bytes_left,
         bytes_per_second: world.observation.map_or(0, |seen| seen.copy_bytes_per_second),
         pace_percent: world.observation.and_then(|seen| seen.pace_percent),
         bytes_to_read_back: read_back.bytes,
-        eta_seconds: eta_seconds.map(|copies| read_back.seconds_with(copies)),
+        eta_seconds: eta_seconds.map(|copies| read_back.seconds_with(copies) + delay(copies)),
     }
 }
 
@@ -213,11 +229,13 @@ fn is_held(world: &World) -> bool {
         Hindrance::Disputed,
         Hindrance::TooFewZones,
         Hindrance::NoRoom,
-        Hindrance::Paused,
     ];
     let is_changing = world.running_operation().is_some() || world.has_new_request();
+    let is_by_a_person = world.cluster.requests.paused || !limits::holds_copies(world);
     (world.cluster.requests.paused && is_changing)
-        || world.blockages().any(|blockage| holds.contains(&blockage.kind))
+        || world
+            .blockages()
+            .any(|it| holds.contains(&it.kind) || it.kind == Hindrance::Paused && is_by_a_person)
 }
 
 fn rate(world: &World, plan: &Membership, seen: &Observation) -> Option<u64> {
@@ -228,7 +246,7 @@ fn rate(world: &World, plan: &Membership, seen: &Observation) -> Option<u64> {
     let just_asked =
         world.has_new_request() || operation.is_some_and(|it| world.since(it.started_at) < WARM_UP);
     let rate = match noted {
-        _ if just_asked || leader_age(seen) < WARM_UP => noted.unwrap_or(assumed),
+        _ if just_asked || leader_age(seen) < WARM_UP || seen.policy.paused => noted.unwrap_or(assumed),
         _ if present <= noted.unwrap_or(assumed).min(assumed) / STANDSTILL => return None,
         Some(noted) if present < noted * SPEED_UP => noted,
         Some(_) => present,

@@ -102,6 +102,7 @@ fn waits(world: &World, plan: &Membership, hindsight: Hindsight) -> Vec<Wait> {
     }
     if !waits.is_empty() {
         waits.extend(blockers::outgrown_drain(world));
+        waits.splice(..0, world.observation.and_then(|_| crate::limits::wait(world)));
         waits.splice(..0, blockers::absent_operator(world, hindsight.operator_away));
     }
     let rejoin = |host| Wait::on(format!("host {host} to rejoin, and show that the store is current"));

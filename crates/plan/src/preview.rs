@@ -1,20 +1,22 @@
 //! What a request would do, worked out by the code that will do it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ebb_api::words::bytes;
 use ebb_api::{
-    Cluster, HostPreview, Joiner, Leaver, Preview, Snapshot, Tolerance, ZonePreview, split_member_name,
+    HostPreview, Joiner, Leaver, Preview, Revision, Snapshot, Tolerance, ZonePreview, split_member_name,
 };
 use ebb_protocol::admin::{self, AdminRequest, MemberSpec, Observation};
 use ebb_protocol::capacity::Claims;
 use ebb_protocol::{COPIES, MemberId};
+use jiff::Timestamp;
 
 use crate::capacity::Forecast;
 use crate::membership::Membership;
 use crate::target::ADMISSION;
 use crate::world::{Member, World};
-use crate::{drain, headroom, quorum, zones};
+use crate::{drain, headroom, limits, quorum, zones};
 
 /// `after` is the snapshot with the request in it.
 pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
@@ -40,7 +42,8 @@ pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
     let restarts = |member: &&Member| plan.keeps(member) && member.assigned != after.cluster.spec.config;
     let voters = quorum::eventual_voters(&world, &plan);
     let mut preview = Preview {
-        changes: changes(before.cluster, &after.cluster),
+        changes: changes(&before.cluster.revision(), &after.cluster.revision()),
+        limits: limits::of_plan(&world, &plan),
         members_before: before.cluster.layout.zones.values().sum(),
         leaving: world.members().filter(|member| !plan.keeps(member)).map(leaver).collect(),
         joining: joining.collect(),
@@ -63,7 +66,16 @@ pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
     let tail = if preview.bytes_to_move > 0 { drain::assumed_tail_seconds(&world) } else { 0.0 };
     preview.eta_seconds =
         world.observation.map(|_| preview.bytes_to_move as f64 / copy_rate(&world, &plan) as f64 + tail);
+    add_closed_hours(&mut preview, world.now);
     (preview, forecast.claims())
+}
+
+fn add_closed_hours(preview: &mut Preview, now: Timestamp) {
+    if let Some((window, eta)) = preview.limits.window.as_ref().zip(preview.eta_seconds.as_mut()) {
+        let work = Duration::try_from_secs_f64(*eta).unwrap_or(Duration::MAX);
+        preview.closed_seconds = window.delay_of(work, now).as_secs_f64();
+        *eta += preview.closed_seconds;
+    }
 }
 
 /// Asks the coordinators how their placement would carry out a previewed change.
@@ -84,11 +96,19 @@ pub fn placement_question(snapshot: &Snapshot, preview: &Preview) -> AdminReques
 }
 
 /// Replaces the estimates with the answer to [`placement_question`].
-pub fn refine_preview(preview: &mut Preview, snapshot: &Snapshot, volume_size: u64, placed: &admin::Preview) {
+pub fn refine_preview(
+    preview: &mut Preview,
+    snapshot: &Snapshot,
+    volume_size: u64,
+    placed: &admin::Preview,
+    now: Timestamp,
+) {
+    preview.eta_seconds = preview.eta_seconds.map(|eta| eta - preview.closed_seconds);
     let seconds_a_byte = preview.eta_seconds.map(|eta| eta / preview.bytes_to_move.max(1) as f64);
     preview.eta_seconds =
         seconds_a_byte.map(|seconds| placed.read_back.seconds_with(seconds * placed.bytes_to_move as f64));
     (preview.bytes_to_move, preview.bytes_to_read_back) = (placed.bytes_to_move, placed.read_back.bytes);
+    add_closed_hours(preview, now);
     let joiners = preview.joining.iter().filter_map(|new| Some((id_of(&new.member)?, &new.zone)));
     let zones =
         BTreeMap::from_iter(joiners.chain(snapshot.volumes.iter().map(|(id, volume)| (*id, &volume.zone))));
@@ -109,8 +129,8 @@ fn id_of(name: &str) -> Option<MemberId> {
     Some(split_member_name(name)?.1)
 }
 
-fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
-    let keys = |Cluster { spec, layout, .. }: &Cluster| {
+pub fn changes(before: &Revision, after: &Revision) -> Vec<String> {
+    let keys = |Revision { spec, layout, .. }: &Revision| {
         [
             ("members", spec.members.to_string()),
             ("zones", zones::show(&layout.zones)),
@@ -121,6 +141,9 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
             ("headroom", spec.headroom.to_string()),
             ("volumeSize", spec.volume_size.to_string()),
             ("drainRate", spec.drain_rate.to_string()),
+            ("window", spec.window.as_ref().map_or("none".into(), ToString::to_string)),
+            ("maxP99", spec.max_p99.map_or("none".into(), |it| it.to_string())),
+            ("hold", spec.hold.map_or("none".into(), |it| it.to_string())),
             ("replaceAfter", spec.replace_after.to_string()),
             ("deletionProtection", spec.deletion_protection.to_string()),
             ("tls.clients", if spec.tls.is_required() { "required" } else { "optional" }.into()),
@@ -130,7 +153,7 @@ fn changes(before: &Cluster, after: &Cluster) -> Vec<String> {
             ("config.cacheSize", spec.config.cache_size.to_string()),
         ]
     };
-    let change = |((key, old), (_, new)): ((&str, String), (&str, String))| match before.metadata.generation {
+    let change = |((key, old), (_, new)): ((&str, String), (&str, String))| match before.generation {
         0 => (new != "none").then(|| format!("{key}: {new}")),
         _ => (old != new).then(|| format!("{key}: {old} -> {new}")),
     };
@@ -183,7 +206,8 @@ fn copy_rate(world: &World, plan: &Membership) -> u64 {
     let spec = &world.cluster.spec;
     let assumed = drain::assumed_rate(world, plan);
     // The rate is a moving average. In a pause, in a tail or with no operation, it is only a trickle.
-    let is_draining = world.running_operation().is_some() && !world.cluster.requests.paused;
+    let is_draining =
+        world.running_operation().is_some() && !world.cluster.requests.paused && !limits::holds_copies(world);
     let goes_on = |seen: &&Observation| {
         is_draining
             && drain::is_in_full_flow(world, plan)
@@ -207,5 +231,31 @@ fn warnings(world: &World, plan: &Membership) -> Vec<String> {
     for zone in unready.collect::<BTreeSet<_>>() {
         warnings.push(format!("no host in zone {zone} is ready, so its new members start when one is"));
     }
+    warnings.extend(passed_over_hosts(world, plan));
     warnings
+}
+
+/// A growth that only crowds the hosts in use gains no machine.
+fn passed_over_hosts(world: &World, plan: &Membership) -> Option<String> {
+    let is_used = |name: &String| {
+        world.snapshot.host_load.contains_key(name) || world.members().any(|it| it.volume.host == *name)
+    };
+    let is_crowded = |zone: &String| {
+        let hosts = Vec::from_iter(
+            plan.joiners.iter().filter(|it| it.host.zone == *zone).map(|it| &it.host.metadata.name),
+        );
+        hosts.iter().any(|name| is_used(name)) || BTreeSet::from_iter(&hosts).len() < hosts.len()
+    };
+    let idle = world.snapshot.hosts.iter().filter(|(name, host)| {
+        host.retiring
+            && host.ready
+            && !host.forgotten
+            && host.fault().is_none()
+            && is_crowded(&host.zone)
+            && !is_used(name)
+    });
+    let idle = Vec::from_iter(idle.map(|(name, _)| name.as_str())).join(" ");
+    (!idle.is_empty()).then(|| {
+        format!("new members go to hosts that are in use, though retired ones are idle; `ebb retire --undo {idle}` takes those back")
+    })
 }

@@ -161,6 +161,7 @@ fn warnings(world: &World, converged: bool) -> Vec<String> {
     warnings.extend(crate::gateways::warnings(world));
     warnings.extend(converged.then(|| crate::balance::warning(world)).flatten());
     warnings.extend(crate::canary::warning(world));
+    warnings.extend(crate::throttle::warning(world));
     warnings.extend(world.observation.and_then(|seen| seen.clock_jump).map(|millis| {
         format!(
             "the time of day has jumped by {:+} s on several hosts, or another host's clock differs from theirs by that; \

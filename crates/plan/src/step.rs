@@ -18,7 +18,7 @@ use crate::membership::{Cause, Membership};
 use crate::names::name_members;
 use crate::removal::{self, Next, Seen};
 use crate::world::{Member, World, ids};
-use crate::{coordinators, drain, forgets, gate, quorum, rests, rollout, waits};
+use crate::{coordinators, drain, forgets, gate, limits, quorum, rests, rollout, waits};
 
 /// How long placement waits for a new member to start before it goes on without it.
 const START_LIMIT: Duration = Duration::from_secs(30);
@@ -135,7 +135,8 @@ fn resume_creation(world: &World, mut draft: Draft) -> Step {
 fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> Step {
     let plan = Membership::plan(world);
     let paused = world.cluster.requests.paused;
-    let held = &crate::disks::held_leavers(world, &plan) | &crate::maintenance::held_leavers(world);
+    let mut held = &crate::disks::held_leavers(world, &plan) | &crate::maintenance::held_leavers(world);
+    held.extend(limits::hold(world).into_iter().flat_map(|hold| hold.members));
     let needed = crate::recall::needed_leavers(world);
     let next = |member: &Member| {
         // The proof of one that is needed is void.
@@ -151,6 +152,7 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     keep_books(world, &mut draft);
     draft.state.founding = founding::advance(world, seen, can_hold_data(world, seen));
     announce_sidelined(world, seen, &mut draft);
+    limits::announce(world, &mut draft);
     keep_passed_over(world, seen, &mut draft);
     // Sizes aren't known while members register, so it may only seem that the data fits.
     let awaits_sizes = seen.is_registering() && plan.gives_up_room(world);
@@ -427,8 +429,8 @@ fn policy(world: &World) -> Policy {
         young && empty && !member.is_up() && member.host_is_ready() && !member.rejects_its_config()
     };
     Policy {
-        paused: world.cluster.requests.paused,
-        drain_rate: world.cluster.spec.drain_rate.bytes_per_second(),
+        paused: world.cluster.requests.paused || limits::holds_copies(world),
+        drain_rate: limits::cap(world),
         resting,
         awaited: ids(world.staying().filter(starting)),
     }

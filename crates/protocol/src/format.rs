@@ -38,6 +38,9 @@ pub enum Feature {
 
     /// A spec has `headroom: none`.
     WaivedHeadroom,
+
+    /// A spec or a request has the keys for planned changes, and the store has each cluster's history.
+    Planning,
 }
 
 impl Feature {

@@ -88,6 +88,7 @@ impl Request {
             | Request::Destroy { .. } => Need::new(OperatorHost, "operate"),
             Request::SetEndpoint { .. }
             | Request::AdvanceRollouts
+            | Request::Review(_)
             | Request::PublishTrust { .. }
             | Request::AdvanceUpgrade(_)
             | Request::NoteState { .. }
@@ -143,6 +144,7 @@ impl Command {
                 Action::Scale(resize) => scale(resize.size()).on_all(clusters),
                 Action::Rebalance => Need::new(Operate, "rebalance").on_all(clusters),
                 Action::Cancel => need_to_cancel(clusters, objects),
+                Action::Undo { change } => need_to_undo(clusters, *change, objects),
                 Action::Pause => pause.on_all(clusters),
                 Action::Resume => need_to_resume(clusters, objects),
             },
@@ -232,12 +234,28 @@ fn need_to_cancel(clusters: &Selection, objects: &Objects) -> Need {
         match &step.change {
             _ if !is_selected => {}
             StepChange::Upgrade => return Need::new(Entrust, "cancel").of(rollout),
-            StepChange::Scale(Resize { retire: None, .. }) | StepChange::Apply(_) | StepChange::Rebalance => {
-            }
+            StepChange::Scale(Resize { retire: None, .. })
+            | StepChange::Apply(_)
+            | StepChange::Rebalance
+            | StepChange::Undo(_) => {}
             StepChange::Scale(_) | StepChange::Vacate(_) => need = Need::new(Operate, "cancel").of(rollout),
         }
     }
     need
+}
+
+/// Taking hosts back concerns every cluster.
+fn need_to_undo(clusters: &Selection, number: Option<u64>, objects: &Objects) -> Need {
+    let need = Need::new(Operate, "undo");
+    let given = match clusters {
+        Selection::Named(names) => names.clone(),
+        _ => objects.clusters.keys().filter(|it| includes(clusters, it, objects)).cloned().collect(),
+    };
+    let changes = Vec::from_iter(given.iter().flat_map(|name| objects.changes_to_undo(name, number)));
+    if changes.iter().any(|(_, change)| change.is_some_and(|it| !it.retired.is_empty())) {
+        return need.of(format!("{}, with retired hosts", given.join(", ")));
+    }
+    need.on_all(&Selection::Named(changes.into_iter().map(|(name, _)| name.into()).collect()))
 }
 
 fn need_to_apply(manifests: &[Manifest], objects: &Objects) -> Need {
@@ -268,6 +286,9 @@ fn right_to_change(old: &ClusterSpec, new: &ClusterSpec) -> Right {
         headroom: _,
         volume_size: _,
         drain_rate: _,
+        window: _,
+        max_p99: _,
+        hold: _,
         replace_after: _,
         once_window: _,
         config: _,
@@ -306,6 +327,8 @@ impl Query {
             Query::Compare { cluster } => Need::new(Operate, "compare").on(cluster).audited(),
             Query::Shards { cluster } => Need::new(View, "shards").on(cluster),
             Query::Ledger { cluster } => Need::new(View, "ledger").on(cluster),
+            Query::History { cluster: Some(cluster) } => Need::new(View, "history").on(cluster),
+            Query::History { cluster: None } => Need::new(View, "history").filtered(),
             Query::Log { pod, .. } => Need::new(View, "logs").on_members(std::slice::from_ref(pod)),
             Query::Users { cluster } => Need::new(View, "user list").on(cluster),
             Query::Clients { cluster } => Need::new(View, "clients").on(cluster),

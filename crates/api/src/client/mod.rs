@@ -244,6 +244,11 @@ impl Client {
         self.query(Query::Destroyed(clusters)).await
     }
 
+    /// Oldest first.
+    pub async fn history(&self, cluster: Option<String>) -> Result<Vec<crate::ChangeRow>> {
+        self.query(Query::History { cluster }).await
+    }
+
     /// Events with a sequence number above `after`, oldest first.
     pub async fn events(&self, cluster: Option<&str>, after: u64) -> Result<Vec<Event>> {
         self.query(Query::Events { cluster: cluster.map(Into::into), after }).await

@@ -12,7 +12,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{Metadata, OperatorState};
-use crate::ClusterSpec;
+use crate::{ClusterSpec, Limits};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cluster {
@@ -49,6 +49,11 @@ impl Cluster {
         Some(format!("{scheme}://{user}:{password}@{}", self.endpoint?))
     }
 
+    /// What its planned drains keep to.
+    pub fn limits(&self) -> Limits {
+        self.requests.limits.or(&self.spec.limits()).binding()
+    }
+
     pub fn revision(&self) -> Revision {
         Revision {
             generation: self.metadata.generation,
@@ -76,6 +81,13 @@ pub struct Revision {
     pub layout: Layout,
 }
 
+impl Revision {
+    /// Whatever their generations.
+    pub fn is_like(&self, other: &Revision) -> bool {
+        (&self.spec, &self.layout.zones) == (&other.spec, &other.layout.zones)
+    }
+}
+
 /// What users have asked for besides the spec.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -98,6 +110,9 @@ pub struct Requests {
     /// The spec that the running operation started from. Set when a change is accepted, and cleared by
     /// [`crate::Write::Finish`].
     pub origin: Option<Revision>,
+    /// The running operation's own, in place of the spec's.
+    #[serde(skip_serializing_if = "Limits::is_empty")]
+    pub limits: Limits,
     /// The room that the running operation was admitted with. Other clusters' requests count it as taken.
     #[serde(skip_serializing_if = "Claims::is_empty")]
     pub claims: Claims,

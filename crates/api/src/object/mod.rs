@@ -3,6 +3,7 @@
 mod cluster;
 mod founding;
 mod gateway;
+mod history;
 mod label;
 mod ledger;
 mod maintenance;
@@ -16,6 +17,7 @@ use std::{collections::BTreeMap, fmt};
 pub use cluster::*;
 pub use founding::*;
 pub use gateway::*;
+pub use history::*;
 use jiff::Timestamp;
 pub use label::*;
 pub use ledger::*;

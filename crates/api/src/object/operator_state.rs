@@ -71,6 +71,15 @@ pub struct OperatorState {
     /// `None` once it has shards, or if an earlier release had a part in its creation. Either counts as seated.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub founding: Option<Founding>,
+    /// A drain waits for its window, as last announced in an event.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_window: bool,
+    /// Leavers are kept for their hold, as last announced in an event.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub holds_leavers: bool,
+    /// The orchestrator sets this, since it has clients' latency.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub throttle: Option<Throttle>,
 }
 
 impl Default for OperatorState {
@@ -101,6 +110,9 @@ impl Default for OperatorState {
             returned_with_more: BTreeSet::new(),
             copy_rate: None,
             founding: None,
+            awaits_window: false,
+            holds_leavers: false,
+            throttle: None,
         }
     }
 }
@@ -124,6 +136,27 @@ impl OperatorState {
         self.adopted_micros = None;
         self.operation.iter_mut().for_each(|operation| operation.usual_micros = None);
     }
+}
+
+/// How a drain gives way to its objective for latency. Rates are bytes a second for each member.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Throttle {
+    pub stage: ThrottleStage,
+    /// When that stage began.
+    pub since: Timestamp,
+    pub rate: u64,
+    /// Before it was first slowed.
+    pub full_rate: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum ThrottleStage {
+    Slowed,
+    Held,
+    /// Holding didn't help, so it goes on at its lowest rate.
+    Floor,
 }
 
 /// Members with this config have kept being killed.

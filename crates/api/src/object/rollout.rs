@@ -26,6 +26,9 @@ pub struct Rollout {
     /// A person has paused it, so no step starts or ends.
     #[serde(default)]
     pub paused: bool,
+    /// Each step's change gets these.
+    #[serde(default, skip_serializing_if = "crate::Limits::is_empty")]
+    pub limits: crate::Limits,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,6 +105,8 @@ pub enum StepChange {
     Rebalance,
     /// Restart the members with the program that the latest upgrade goes to.
     Upgrade,
+    /// Return to this, as it was before a finished change.
+    Undo(Box<Revision>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

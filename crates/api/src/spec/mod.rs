@@ -1,16 +1,20 @@
 //! The cluster spec: what a user asks for. This module checks that a spec makes sense on its own; whether it can
 //! be met on the present hosts is the planner's question.
 
+mod limits;
 mod parse;
 mod units;
+mod window;
 
 use std::collections::BTreeMap;
 
 use ebb_protocol::{LogLevel, MemberConfig};
+pub use limits::{Limits, Objective};
 pub use parse::parse_manifests;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, de::IgnoredAny as Ignored};
 pub use units::{DrainRate, Period, Size};
+pub use window::Window;
 
 use crate::{Error, Result, validate_name};
 
@@ -106,6 +110,15 @@ pub struct ClusterSpec {
     /// `auto`, or a cap on what each member copies in a second.
     #[serde(default, deserialize_with = "units::drain_rate")]
     pub drain_rate: DrainRate,
+    /// The hours in which members are drained. Default: any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub window: Option<Window>,
+    /// A drain slows, and then holds, while clients' 99th percentile of latency is over this.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "units::max_p99")]
+    pub max_p99: Option<Objective>,
+    /// How long leavers are kept once they are drained, so that a cancel can still keep them.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "units::hold")]
+    pub hold: Option<Period>,
     /// How long a member may stay dead before a new one takes its place.
     #[serde(default = "default_replace_after")]
     pub replace_after: Period,
@@ -264,6 +277,9 @@ impl ClusterSpec {
             headroom: Headroom::Zone,
             volume_size: default_volume_size(),
             drain_rate: DrainRate::Auto,
+            window: None,
+            max_p99: None,
+            hold: None,
             replace_after: default_replace_after(),
             once_window: None,
             backup: None,
@@ -275,6 +291,10 @@ impl ClusterSpec {
 
     pub fn once_window(&self) -> Period {
         self.once_window.unwrap_or(DEFAULT_ONCE_WINDOW)
+    }
+
+    pub fn limits(&self) -> Limits {
+        Limits { hold: self.hold, window: self.window.clone(), max_p99: self.max_p99 }
     }
 
     /// Keeps the keys of `present` that guard data, which only a spec that says so may weaken.
@@ -316,7 +336,7 @@ impl ClusterSpec {
         } else if self.volume_size.0 == 0 {
             problem("volumeSize", "volumeSize is 0; give a member's capacity, such as 256GiB".into())
         } else {
-            self.zones_problem()
+            self.zones_problem().or_else(|| self.limits().problem())
         }
     }
 

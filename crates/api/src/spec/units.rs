@@ -8,6 +8,8 @@ use jiff::SignedDuration;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
+use super::{Objective, Window};
+
 /// A number of bytes, written `64MiB`, `50 GB` or `4096B`. It prints exactly, in the largest unit that divides it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Size(pub u64);
@@ -146,6 +148,14 @@ pub(super) fn drain_rate<'de, D: Deserializer<'de>>(deserializer: D) -> Result<D
     deserializer.deserialize_any(Text("drainRate: ", str::parse))
 }
 
+pub(super) fn hold<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Period>, D::Error> {
+    deserializer.deserialize_option(Optional(Text("hold: ", str::parse)))
+}
+
+pub(super) fn max_p99<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Objective>, D::Error> {
+    deserializer.deserialize_option(Optional(Text("maxP99: ", str::parse)))
+}
+
 /// `auto` is the same as no value.
 pub(super) fn shards<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D::Error> {
     #[derive(Deserialize)]
@@ -181,8 +191,30 @@ impl<T> de::Visitor<'_> for Text<T> {
         self.visit_str(&number.to_string())
     }
 
+    fn visit_i64<E: de::Error>(self, number: i64) -> Result<T, E> {
+        self.visit_str(&number.to_string())
+    }
+
     fn visit_f64<E: de::Error>(self, number: f64) -> Result<T, E> {
         self.visit_str(&number.to_string())
+    }
+}
+
+struct Optional<T>(Text<T>);
+
+impl<'de, T> de::Visitor<'de> for Optional<T> {
+    type Value = Option<T>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.expecting(f)
+    }
+
+    fn visit_none<E: de::Error>(self) -> Result<Option<T>, E> {
+        Ok(None)
+    }
+
+    fn visit_some<D: Deserializer<'de>>(self, deserializer: D) -> Result<Option<T>, D::Error> {
+        deserializer.deserialize_any(self.0).map(Some)
     }
 }
 
@@ -215,3 +247,5 @@ macro_rules! written_as_text {
 written_as_text!(Size, { "type": ["string", "integer"], "pattern": "^[0-9.]+ ?[A-Za-z]{0,3}$" });
 written_as_text!(DrainRate, { "type": ["string", "integer"], "pattern": "^(auto|[0-9.]+ ?[A-Za-z]{0,3}(/s)?)$" });
 written_as_text!(Period, { "type": "string", "examples": ["90s", "5m"] });
+written_as_text!(Objective, { "type": "string", "examples": ["50ms", "none"] });
+written_as_text!(Window, { "type": "string", "examples": ["Mon-Fri 01:00-05:00 Europe/London", "any"] });

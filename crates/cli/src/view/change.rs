@@ -2,7 +2,7 @@
 
 use ebb_api::{Effect, Outcome, Preview, Rebuild, Recovery, Tolerance};
 
-use super::units::{bytes, count, estimate, some_of};
+use super::units::{bytes, count, estimate, seconds, some_of};
 use super::{Facts, indent, table};
 
 const FULLEST_HOSTS: usize = 5;
@@ -53,7 +53,7 @@ fn summary(preview: &Preview) -> Facts {
     let mut facts = Facts::default();
     facts.add_all("Spec", preview.changes.iter().cloned());
     let leaving: Vec<_> = preview.leaving.iter().map(|leaver| leaver.member.clone()).collect();
-    let joining: Vec<_> = preview.joining.iter().map(|joiner| joiner.member.clone()).collect();
+    let joining: Vec<_> = preview.joining.iter().map(|it| format!("{} on {}", it.member, it.host)).collect();
     for (label, members) in [("Leaving", &leaving), ("Joining", &joining), ("Staying", &preview.staying)] {
         if !members.is_empty() {
             facts.add(label, format!("{}: {}", count(members.len(), "member"), some_of(members)));
@@ -65,6 +65,12 @@ fn summary(preview: &Preview) -> Facts {
     if preview.bytes_to_move > 0 || !leaving.is_empty() {
         let eta = preview.eta_seconds.map_or(String::new(), |eta| format!(", {}", estimate(eta)));
         facts.add("To move", format!("{}{eta}", bytes(preview.bytes_to_move)));
+    }
+    if !preview.limits.is_empty() {
+        let closed = preview.closed_seconds;
+        let closed =
+            (closed > 0.0).then(|| format!("the window is closed for {} of that time", seconds(closed)));
+        facts.add_all("Limits", [preview.limits.to_string()].into_iter().chain(closed));
     }
     if preview.bytes_to_read_back > 0 {
         facts
@@ -89,6 +95,10 @@ fn details(preview: &Preview) -> String {
         let rows =
             rows.map(|leaver| [leaver.member, leaver.host, leaver.zone, bytes(leaver.bytes), leaver.reason]);
         text += &format!("\n{}", indent(&table(["LEAVER", "HOST", "ZONE", "DATA", "WHY"], rows)));
+    }
+    if !preview.joining.is_empty() {
+        let rows = preview.joining.iter().cloned().map(|joiner| [joiner.member, joiner.host, joiner.zone]);
+        text += &format!("\n{}", indent(&table(["JOINER", "HOST", "ZONE"], rows)));
     }
     if !preview.zones.is_empty() {
         let rows = preview.zones.iter().map(|zone| {

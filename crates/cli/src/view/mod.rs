@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod change;
+pub mod history;
 pub mod ledger;
 pub mod lists;
 pub mod load;

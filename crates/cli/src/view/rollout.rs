@@ -1,5 +1,7 @@
 //! Rollouts: how far each has come, how long it will take, and why it stands still.
 
+use std::collections::BTreeSet;
+
 use ebb_api::{Outcome, RolloutPreview, RolloutRow, RolloutState, RolloutSummary, RolloutTurn, StepStage};
 
 use super::units::{bytes, count, estimate, or_dash, some_of};
@@ -74,6 +76,12 @@ pub fn admitted(outcome: &Outcome, RolloutPreview { summary, fullest_hosts }: &R
         "To move",
         format!("{}, {}", bytes(summary.bytes_left), or_dash(summary.eta_seconds.map(estimate))),
     );
+    let limits = outcome.clusters.iter().map(|it| &it.limits).filter(|it| !it.is_empty());
+    facts.add_all("Limits", BTreeSet::from_iter(limits.map(ToString::to_string)));
+    let joining = outcome.clusters.iter().filter(|it| !it.joining.is_empty()).map(|cluster| {
+        Vec::from_iter(cluster.joining.iter().map(|it| format!("{} on {}", it.member, it.host)))
+    });
+    facts.add_all("Joining", joining.map(|joiners| some_of(&joiners)));
     let percent = |fullness: f64| format!("{:.0}%", fullness * 100.0);
     let host = |host: &ebb_api::HostPreview| {
         format!(

@@ -152,6 +152,7 @@ fn three_answers(status: &Status) -> Facts {
         let bar = bar(drain.bytes_moved, drain.bytes_moved + drain.bytes_left);
         facts.add("Moving", format!("{bar}  {} moved, {}", bytes(drain.bytes_moved), amount_left(drain)));
     }
+    facts.add_all("Limits", (!drain.limits.is_empty()).then(|| drain.limits.to_string()));
     if drain.bytes_to_read_back > 0 {
         let mut text = format!("{} left to read back", bytes(drain.bytes_to_read_back));
         text.extend(eta(drain).filter(|_| drain.bytes_left == 0).map(|eta| format!(", {eta}")));
@@ -358,6 +359,7 @@ mod tests {
             pace_percent: None,
             bytes_to_read_back: 2 << 30,
             eta_seconds: Some(1024.0),
+            ..Drain::default()
         };
         let help = Some("ebb cancel payments".into());
         status.blockers =

@@ -8,5 +8,6 @@ mod chains;
 mod config;
 mod coordinators;
 mod loaded;
+mod planning;
 mod sizes;
 mod splits;

@@ -10,11 +10,13 @@ mod fleets;
 mod guards;
 mod headroom;
 mod hosts;
+mod limits;
 mod once_window;
 mod requests;
 mod rollouts;
 mod sizes;
 mod status;
 mod two_people;
+mod undo;
 
 use ebb_sim::fleet as model;

@@ -59,6 +59,7 @@ impl Term {
                 never = list_endpoints(&service, &controllers) => never,
                 never = service.follow_ports() => never,
                 never = service.drive_rollouts() => never,
+                never = service.review_clusters() => never,
                 never = service.drive_upgrades(|| controllers.borrow().rows.clone()) => never,
                 never = take_over_endpoints(&service, standing, own_ip), if number.is_some() => never,
                 error = failure => error.unwrap_or_else(|_| anyhow!("the store's thread ended")),

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 
 use ebb_api::{
     Action, Cluster, Command, Effect, Error, Host, HostRequests, OPERATOR_POD, Objects, Outcome,
-    PodSelection, Preview, Result, Subject, UpgradeCommand, Volume,
+    PodSelection, Preview, Result, Selection, Subject, UpgradeCommand, Volume,
 };
 
 use ebb_protocol::admin::Hindrance;
-use ebb_protocol::{ForgetId, capacity::Claims, guard::Guard};
+use ebb_protocol::{ForgetId, capacity::Claims, format::Feature, guard::Guard};
 
 use super::Transaction;
 use super::observations::Observations;
@@ -20,6 +20,18 @@ pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<Str
     match command.inner() {
         Command::Each { clusters, action: Action::Scale(_) | Action::Rebalance | Action::Cancel } => {
             super::select(objects, clusters).into_iter().flatten().collect()
+        }
+        Command::Each { clusters, action: Action::Undo { change } } => {
+            let given = if let Selection::Named(given) = clusters {
+                given.clone()
+            } else {
+                super::select(objects, clusters).unwrap_or_default()
+            };
+            given
+                .iter()
+                .flat_map(|name| objects.changes_to_undo(name, *change))
+                .map(|(name, _)| name.into())
+                .collect()
         }
         Command::Maintenance { hosts, duration, .. } if !duration.is_zero() => clusters_on(objects, hosts),
         Command::Apply { manifests, .. } => {
@@ -101,6 +113,10 @@ impl Transaction<'_> {
         Ok(match command {
             Command::Forced(command) => self.obey(*command, dry_run, Asker { is_forced: true, ..asker })?,
             Command::With { command, terms } => {
+                if !terms.limits.is_empty() {
+                    terms.limits.validate()?;
+                    self.check_has_feature(Feature::Planning, "`--hold`, `--window` or `--max-p99`")?;
+                }
                 self.obey(*command, dry_run, Asker { terms: &terms, ..asker })?
             }
             Command::Rollout { command, pace } => self.admit_rollout(*command, pace, asker)?,
@@ -235,7 +251,7 @@ impl Transaction<'_> {
         let (name, origin) = (cluster.name().to_owned(), cluster.revision());
         let preview = Preview { name, generation: origin.generation, effect: Effect::Changed, ..preview };
         cluster.requests.claims = claims;
-        self.begin_operation(&mut cluster, origin, what.into(), asker.by);
+        self.begin_operation(&mut cluster, origin, Effect::Changed, what.into(), asker);
         self.put_cluster(cluster);
         preview
     }
@@ -249,6 +265,9 @@ impl Transaction<'_> {
     ) -> Result<Outcome> {
         self.edit_hosts(hosts, |host| (host.retiring, host.cordoned) = (!undo, host.cordoned && !undo))?;
         self.note_retired(hosts);
+        if undo {
+            self.note_hosts_back(hosts);
+        }
         let waits = |cluster: &&Cluster| hosts.iter().any(|host| cluster.requests.stays_on.contains(host));
         for mut cluster in Vec::from_iter(self.objects().clusters.values().filter(waits).cloned()) {
             cluster.requests.stays_on.retain(|host| !hosts.contains(host));

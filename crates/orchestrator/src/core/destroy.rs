@@ -383,6 +383,9 @@ impl Transaction<'_> {
         self.change(Change::Cluster(name.into(), None));
         self.change(Change::Secret(name.into(), None));
         self.change(Change::Moved(name.into(), None));
+        if self.objects().histories.contains_key(name) {
+            self.change(Change::History(name.into(), None));
+        }
         if self.objects().shown.contains_key(name) {
             self.change(Change::Shown(name.into(), None));
         }

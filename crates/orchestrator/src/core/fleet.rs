@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use ebb_api::{
-    Action, Admitted, Change, Command, Effect, Error, HostPreview, Outcome, Preview, Result, Rollout,
+    Action, Admitted, Change, Command, Effect, Error, HostPreview, Outcome, Preview, Resize, Result, Rollout,
     RolloutPace, RolloutPreview, RolloutStep, Selection, StepChange, StepStage,
 };
 
@@ -25,6 +25,13 @@ impl Transaction<'_> {
         action: &Action,
         asker: Asker,
     ) -> Result<Outcome> {
+        match action {
+            Action::Undo { change } => return self.undo_changes(clusters, *change, None, asker),
+            Action::Scale(resize) if *resize == Resize::default() && !asker.terms.limits.is_empty() => {
+                return self.limit_each(clusters, asker);
+            }
+            _ => {}
+        }
         let (mut outcomes, mut clusters) = (Vec::new(), clusters.clone());
         let steered = match &mut clusters {
             _ if matches!(action, Action::Scale(_) | Action::Rebalance) => Vec::new(),
@@ -38,6 +45,12 @@ impl Transaction<'_> {
         for name in steered {
             self.renumber_as_it_is(&ebb_api::RecordKey::Rollout(name.clone()));
             let Some(rollout) = self.objects().rollouts.get(&name).filter(|it| it.is_open()).cloned() else {
+                let advice = || {
+                    said(format!(
+                        "{name} has ended, so there is nothing to cancel; `ebb undo {name}` reverses it"
+                    ))
+                };
+                outcomes.extend((*action == Action::Cancel && !is_all).then(advice));
                 continue;
             };
             outcomes.push(match action {
@@ -65,7 +78,7 @@ impl Transaction<'_> {
         for name in names {
             outcomes.push(match action {
                 Action::Cancel => self.cancel_everything(&name, asker)?,
-                Action::Scale(_) => break,
+                Action::Scale(_) | Action::Undo { .. } => break,
                 Action::Rebalance => judged(vec![self.rebalance(&name, asker)?]),
                 Action::Pause | Action::Resume => self.pause(&name, *action == Action::Pause, asker.by)?,
             });
@@ -81,6 +94,26 @@ impl Transaction<'_> {
         Ok(all)
     }
 
+    /// Gives running changes new limits, and the steps to come of any rollout that is named, or with `--all` of every one.
+    fn limit_each(&mut self, clusters: &Selection, asker: Asker) -> Result<Outcome> {
+        let (limits, mut messages) = (&asker.terms.limits, Vec::new());
+        let is_meant = |it: &&Rollout| match clusters {
+            Selection::Named(given) => given.contains(&it.metadata.name),
+            other => *other == Selection::All,
+        };
+        for mut rollout in Vec::from_iter(
+            self.objects().rollouts.values().filter(is_meant).filter(|it| it.is_open()).cloned(),
+        ) {
+            rollout.limits = limits.or(&rollout.limits);
+            messages.push(format!("{} now has {limits}", rollout.name()));
+            self.put_rollout(rollout);
+        }
+        for name in select(self.objects(), clusters)? {
+            messages.push(self.limit(&name, asker)?);
+        }
+        Ok(Outcome { messages, ..Outcome::default() })
+    }
+
     /// Makes one step's change.
     pub(super) fn carry_out(&mut self, name: &str, change: &StepChange, asker: Asker) -> Result<Preview> {
         match change {
@@ -88,6 +121,7 @@ impl Transaction<'_> {
             StepChange::Scale(resize) => self.scale_and_leave(name, resize, asker),
             StepChange::Rebalance => self.rebalance(name, asker),
             StepChange::Upgrade => self.upgrade_cluster(name),
+            StepChange::Undo(before) => self.return_to(name, (**before).clone(), asker),
             StepChange::Vacate(hosts) => {
                 let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
                 cluster.requests.stays_on.retain(|host| !hosts.contains(host));
@@ -104,6 +138,9 @@ impl Transaction<'_> {
         pace: RolloutPace,
         asker: Asker,
     ) -> Result<Outcome> {
+        if let Command::Each { clusters, action: Action::Undo { change } } = &command {
+            return self.undo_changes(clusters, *change, Some(pace), asker);
+        }
         let mut outcome = Outcome::default();
         let (what, changes) = self.changes_of(command, pace, asker, &mut outcome)?;
         let Outcome { clusters, rollout, freed_hosts, .. } = self.admit_steps(what, changes, pace, asker)?;
@@ -188,7 +225,7 @@ impl Transaction<'_> {
             under_way += 1;
         }
         let rollout =
-            (!steps.is_empty()).then(|| self.create_rollout(what, pace, steps, &previews, asker.by).into());
+            (!steps.is_empty()).then(|| self.create_rollout(what, pace, steps, &previews, asker).into());
         Ok(Outcome { clusters: previews, rollout, freed_hosts, ..Outcome::default() })
     }
 
@@ -234,7 +271,7 @@ impl Transaction<'_> {
             }
             _ => {
                 return Err(Error::invalid(
-                    "only `scale`, `apply`, `retire` and `rebalance` can be rolled out",
+                    "only `scale`, `apply`, `retire`, `rebalance` and `undo` can be rolled out",
                 ));
             }
         })
@@ -287,8 +324,9 @@ impl Transaction<'_> {
         pace: RolloutPace,
         steps: Vec<RolloutStep>,
         previews: &[Preview],
-        by: &str,
+        asker: Asker,
     ) -> RolloutPreview {
+        let (by, limits) = (asker.by, asker.terms.limits.clone());
         let mut earlier = Vec::from_iter(self.objects().rollouts.values());
         earlier.sort_by_key(|rollout| std::cmp::Reverse(rollout.number));
         let number = earlier.first().map_or(1, |newest| newest.number + 1);
@@ -298,7 +336,7 @@ impl Transaction<'_> {
         }
         let metadata = self.new_metadata(&format!("rollout-{number}"));
         let rollout =
-            Rollout { metadata, number, what, by: by.into(), pace, steps, halt: None, paused: false };
+            Rollout { metadata, number, what, by: by.into(), pace, steps, halt: None, paused: false, limits };
         let summary = rollout.summary(None);
         let (name, what, total) = (&summary.name, &summary.what, summary.total);
         let message = format!("{name}: {what} in {total} clusters, {} at a time, by {by}", pace.at_once);

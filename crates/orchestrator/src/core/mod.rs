@@ -20,6 +20,7 @@ mod fleet;
 mod found_volumes;
 mod gateways;
 mod graves;
+mod history;
 mod identity;
 mod invariants;
 mod keepers;
@@ -32,6 +33,7 @@ mod rebalance;
 mod rebase;
 mod records;
 mod recovery;
+mod review;
 mod revocations;
 mod roll_call;
 mod rollouts;
@@ -63,6 +65,7 @@ use ebb_api::{
 use ebb_protocol::{ClusterId, Time, countdowns, format::Features};
 use jiff::Timestamp;
 use rand::{SeedableRng, rngs::StdRng};
+pub use review::clusters_to_review;
 pub use rollouts::clusters_in_turn;
 pub use saved::Entry;
 pub(crate) use saved::RECORDS;
@@ -348,6 +351,7 @@ impl Transaction<'_> {
                 None
             }
             Request::AdvanceRollouts => self.advance_rollouts(observed).map(|()| None)?,
+            Request::Review(measured) => self.review(measured, observed).map(|()| None)?,
             Request::AdvanceUpgrade(controllers) => Some(Reply::Upgrade(self.advance_upgrade(&controllers)?)),
             Request::PublishTrust { authority, trust } => {
                 self.publish_trust(authority, trust);

@@ -150,6 +150,8 @@ impl Transaction<'_> {
             Write::Finish => {
                 (cluster.requests.origin, cluster.requests.claims) = Default::default();
                 cluster.requests.called_back.clear();
+                cluster.requests.limits = Default::default();
+                self.finish_changes(cluster);
                 self.finish_rebalance(cluster)?;
             }
             Write::KeepVolume { member } => {

@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use ebb_api::{
     Cluster, Command, Drain, Halt, Need, Objects, Result, Right, Rollout, RolloutState, RolloutStep,
-    StepChange, StepStage, TokenState, UpgradeStage,
+    StepChange, StepStage, Terms, TokenState, UpgradeStage,
 };
 use ebb_plan::gate::{self, Verdict};
 use ebb_protocol::{Time, guard::Guard};
@@ -157,7 +157,8 @@ impl Transaction<'_> {
                 return;
             }
             let by = format!("{} ({})", rollout.by, rollout.name());
-            let asker = Asker { is_forced: true, is_rollout: true, ..Asker::new(&by, observed) };
+            let terms = &Terms { limits: rollout.limits.clone(), ..Terms::default() };
+            let asker = Asker { is_forced: true, is_rollout: true, terms, ..Asker::new(&by, observed) };
             let revision = |objects: &Objects| objects.clusters.get(&cluster).map(Cluster::revision);
             let origin = revision(self.objects());
             let change = change_for(&rollout.steps[index], self.objects().clusters.get(&cluster));
@@ -225,7 +226,7 @@ impl Transaction<'_> {
             (Some(_), None, _) => self.is_out_of_reach(step),
             (Some(before), Some(now), _) if before.id != now.id => true,
             (Some(before), Some(now), _) if before.generation == now.metadata.generation => false,
-            (Some(before), Some(now), StepChange::Apply(_)) => before.spec != now.spec,
+            (Some(before), Some(now), StepChange::Apply(_) | StepChange::Undo(_)) => before.spec != now.spec,
             (Some(before), Some(now), StepChange::Scale(resize)) if resize.size().is_some() => {
                 (before.spec.members, &before.spec.zones) != (now.spec.members, &now.spec.zones)
             }

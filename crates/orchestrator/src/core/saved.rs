@@ -52,6 +52,7 @@ impl Entry {
                 Change::Request(key, _) => format!("{RECORDS}{}", serde_json::json!(key)),
                 Change::Moved(name, _) => format!("moved/{name}"),
                 Change::Shown(name, _) => format!("shown/{name}"),
+                Change::History(name, _) => format!("history/{name}"),
                 Change::Lease(_) => "lease".into(),
             },
         }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use ebb_api::{
-    Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Manifest, ManifestMetadata, Metadata,
-    Preview, Resize, Result, Revision, Rollback, Secret, Snapshot, Terms, member_name,
+    Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Limits, Manifest, ManifestMetadata,
+    Metadata, PastChange, Preview, Resize, Result, Revision, Rollback, Secret, Snapshot, Terms, member_name,
 };
 use ebb_protocol::{
     ClusterId, MemberId,
@@ -99,16 +99,25 @@ impl Transaction<'_> {
 
     /// Until the finalize, the release before must be able to open the store and the keepers' records.
     fn check_is_readable(&self, spec: &ClusterSpec) -> Result<()> {
+        let keys = [
+            (!spec.headroom.is_default(), Feature::WaivedHeadroom, "`headroom: none`"),
+            (spec.window.is_some(), Feature::Planning, "`window`"),
+            (spec.max_p99.is_some(), Feature::Planning, "`maxP99`"),
+            (spec.hold.is_some(), Feature::Planning, "`hold`"),
+        ];
+        let mut used = keys.into_iter().filter(|(is_used, ..)| *is_used);
+        used.try_for_each(|(_, feature, key)| self.check_has_feature(feature, key))
+    }
+
+    pub(super) fn has_feature(&self, feature: Feature) -> bool {
         // `ebb upgrade --finalize` returns once the store has the format, and this process follows a moment later.
         let stored = self.objects().upgrade().map(|it| Features::at(it.format));
-        let mut known = stored.iter().chain([&self.core.settings.features]);
-        if spec.headroom.is_default() || known.any(|it| it.has(Feature::WaivedHeadroom)) {
-            return Ok(());
-        }
-        Err(Error::refused(format!(
-            "the release before can't read `headroom: {}`; run `ebb upgrade --finalize` first",
-            spec.headroom
-        )))
+        stored.iter().chain([&self.core.settings.features]).any(|it| it.has(feature))
+    }
+
+    pub(super) fn check_has_feature(&self, feature: Feature, what: &str) -> Result<()> {
+        let refusal = || format!("the release before can't read {what}; run `ebb upgrade --finalize` first");
+        self.has_feature(feature).then_some(()).ok_or_else(|| Error::refused(refusal()))
     }
 
     /// It doesn't ask for the spec, so it doesn't accept a rollback.
@@ -147,12 +156,7 @@ impl Transaction<'_> {
             let admission = ebb_plan::scale(&snapshot, observed, scale, self.now.wall)?;
             (snapshot, admission)
         };
-        let replaced = &mut cluster.requests.scaled_away;
-        if admission.spec != cluster.spec && !replaced.contains(&cluster.spec) {
-            replaced.push(cluster.spec.clone());
-            // The first is the one that was applied.
-            replaced.drain(1..replaced.len().saturating_sub(SCALED_SPECS_KEPT) + 1);
-        }
+        note_scaled_away(&mut cluster, &admission.spec);
         let mut preview =
             self.accept(cluster, admission, format!("scale to {} members", scale.members), asker);
         preview.warnings.extend(self.note_asked(name, Some(resize), asker));
@@ -197,16 +201,25 @@ impl Transaction<'_> {
         asker: Asker,
     ) -> Result<Preview> {
         origin.spec.keep_guards_of(&cluster.spec);
+        cluster.requests.limits = Limits::default();
         cluster.state.rollback = None;
         let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::go_back(&snapshot, observed, origin, replace, self.now.wall)?;
         // A cancelled file's values would otherwise pass for ones that a scale has replaced.
         snapshot.cluster.requests.scaled_away =
             ebb_plan::scaled_away_after(&snapshot.cluster, &admission.spec);
-        Ok(self.accept(snapshot.cluster, admission, "cancel".into(), asker))
+        Ok(self.accept(snapshot.cluster, admission, PastChange::CANCEL.into(), asker))
     }
 
-    pub(super) fn view<'a>(&self, cluster: Cluster, asker: Asker<'a>) -> (Snapshot, Option<&'a Observation>) {
+    pub(super) fn view<'a>(
+        &self,
+        mut cluster: Cluster,
+        asker: Asker<'a>,
+    ) -> (Snapshot, Option<&'a Observation>) {
+        // A new cluster has nothing to hold back.
+        if cluster.metadata.generation > 0 {
+            cluster.requests.limits = asker.terms.limits.or(&cluster.requests.limits);
+        }
         let observed = asker.observed.get(cluster.name());
         (self.objects().snapshot_with(cluster), observed)
     }
@@ -225,7 +238,13 @@ impl Transaction<'_> {
         cluster
     }
 
-    fn accept(&mut self, mut cluster: Cluster, admission: Admission, what: String, asker: Asker) -> Preview {
+    pub(super) fn accept(
+        &mut self,
+        mut cluster: Cluster,
+        admission: Admission,
+        what: String,
+        asker: Asker,
+    ) -> Preview {
         let Admission { spec, layout, replace, claims, mut preview } = admission;
         if !asker.is_rollout {
             self.rebase_step_of(cluster.name());
@@ -261,7 +280,9 @@ impl Transaction<'_> {
             cluster.requests.claims = claims;
             let what = if what == "apply" { format!("apply generation {generation}") } else { what };
             let origin = if effect == Effect::Created { cluster.revision() } else { before };
-            self.begin_operation(&mut cluster, origin, what, asker.by);
+            self.begin_operation(&mut cluster, origin, effect, what, asker);
+        } else if cluster.requests.origin.is_none() {
+            cluster.requests.limits = Limits::default();
         }
         self.reaffirm(&mut cluster);
         if self.objects().clusters.get(&name) != Some(&cluster) {
@@ -275,9 +296,14 @@ impl Transaction<'_> {
         &mut self,
         cluster: &mut Cluster,
         origin: Revision,
+        effect: Effect,
         what: String,
-        by: &str,
+        asker: Asker,
     ) {
+        let (by, before) = (asker.by, (effect == Effect::Changed).then(|| origin.clone()));
+        if what == PastChange::CANCEL {
+            cluster.requests.limits = Limits::default();
+        }
         carry_rollback(cluster);
         cluster.requests.origin.get_or_insert(origin);
         let claimed = cluster.requests.claims.keys().copied();
@@ -285,6 +311,31 @@ impl Transaction<'_> {
         self.notice(Some(cluster.name()), "Requested", format!("{what}, by {by}"));
         let number = cluster.requests.latest.number + 1;
         cluster.requests.latest = Asked { number, what, by: by.into(), at: self.now.wall };
+        self.note_change(cluster, before, asker);
+    }
+
+    /// For a request that has nothing but limits.
+    pub(super) fn limit(&mut self, name: &str, asker: Asker) -> Result<String> {
+        let (limits, by) = (&asker.terms.limits, asker.by);
+        let cluster = self.objects().clusters.get(name).filter(|it| it.requests.origin.is_some());
+        let Some(mut cluster) = cluster.cloned() else {
+            return Ok(format!("no change is running on {name}"));
+        };
+        cluster.requests.limits = limits.or(&cluster.requests.limits);
+        self.reaffirm(&mut cluster);
+        self.put_cluster(cluster);
+        self.notice(Some(name), "Limited", format!("{limits}, by {by}"));
+        Ok(format!("the change of {name} now has {limits}"))
+    }
+}
+
+/// The spec is about to be replaced by a request that no file knows of.
+pub(super) fn note_scaled_away(cluster: &mut Cluster, new: &ClusterSpec) {
+    let replaced = &mut cluster.requests.scaled_away;
+    if *new != cluster.spec && !replaced.contains(&cluster.spec) {
+        replaced.push(cluster.spec.clone());
+        // The first is the one that was applied.
+        replaced.drain(1..replaced.len().saturating_sub(SCALED_SPECS_KEPT) + 1);
     }
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use ebb_api::{
-    Cluster, Error, Outcome, Preview, Resize, Result, Rollout, RolloutStep, StepChange, StepStage,
+    Cluster, Error, Outcome, PastChange, Preview, Resize, Result, Rollout, RolloutStep, StepChange, StepStage,
 };
 use ebb_protocol::MemberId;
 
@@ -137,7 +137,11 @@ impl Transaction<'_> {
         let mut outcome = Outcome::default();
         let Some(mut rollout) = self.objects().step_of(name).map(|(rollout, _)| rollout.clone()) else {
             let cancelled = self.cancel(name, asker)?;
-            let idle = || format!("nothing is running on {name}, so there is nothing to cancel");
+            let idle = || {
+                format!(
+                    "nothing is running on {name}, so there is nothing to cancel; `ebb undo {name}` reverses a finished change"
+                )
+            };
             outcome.messages.extend(cancelled.is_none().then(idle));
             return Ok(Outcome { clusters: Vec::from_iter(cancelled), ..outcome });
         };
@@ -211,7 +215,12 @@ impl Transaction<'_> {
                 let (snapshot, observed) = self.view(cluster, asker);
                 // Staying only adds choices, so it is never refused.
                 let judged = ebb_plan::check_hosts(&snapshot, observed, false, self.now.wall);
-                Ok(Some(self.begin_move(snapshot.cluster, judged.unwrap_or_default(), "cancel", asker)))
+                Ok(Some(self.begin_move(
+                    snapshot.cluster,
+                    judged.unwrap_or_default(),
+                    PastChange::CANCEL,
+                    asker,
+                )))
             }
             _ => Ok(None),
         }

@@ -164,6 +164,9 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             json(Vec::from_iter(futures::future::join_all(noted).await.into_iter().map(warned)))
         }
         Query::Compare { cluster } => json(service.compare(&cluster).await?),
+        Query::History { cluster } => {
+            json(app.covered(service.past_changes(cluster.as_deref())?, |it| vec![&it.cluster]))
+        }
         Query::Shards { cluster } => json(service.shards(&cluster).await?),
         Query::Events { cluster, after } => {
             let events = service.events(cluster.as_deref(), after)?;

@@ -14,6 +14,8 @@ const STEP: Duration = Duration::from_secs(10);
 const KEPT: Duration = Duration::from_secs(3600);
 /// An older report says nothing about now.
 const STALE_AFTER: Duration = Duration::from_secs(10);
+/// Fewer say nothing about the tail of latency.
+const ENOUGH_REQUESTS: u64 = 20;
 
 #[derive(Default)]
 pub struct History(Mutex<BTreeMap<String, Cluster>>);
@@ -32,6 +34,8 @@ pub struct GatewayLoad {
 struct Cluster {
     gateways: BTreeMap<GatewayName, GatewayLoad>,
     points: VecDeque<(Instant, Point)>,
+    /// Since the last review.
+    unreviewed: Histogram,
     /// Since the last point began.
     times: Histogram,
     requests: u64,
@@ -80,8 +84,12 @@ impl Cluster {
             rates = [requests, refused]
                 .map(|count| count as f64 / (now - before.reported).as_secs_f64().max(0.1));
             for (command, times) in &traffic.commands {
-                self.times
-                    .add_growth(before.traffic.commands.get(command).unwrap_or(&Histogram::default()), times);
+                for sum in [&mut self.times, &mut self.unreviewed] {
+                    sum.add_growth(
+                        before.traffic.commands.get(command).unwrap_or(&Histogram::default()),
+                        times,
+                    );
+                }
             }
         }
         let [requests_per_second, refused_per_second] = rates;
@@ -111,6 +119,12 @@ impl History {
         if let Some((_, point)) = self.clusters().get_mut(cluster).and_then(|it| it.points.back_mut()) {
             point.bytes_left = Some(bytes);
         }
+    }
+
+    /// Of the requests that were reported since the last call.
+    pub fn take_p99_micros(&self, cluster: &str) -> Option<u64> {
+        let times = std::mem::take(&mut self.clusters().get_mut(cluster)?.unreviewed);
+        times.quantile_micros(0.99).filter(|_| times.count() >= ENOUGH_REQUESTS)
     }
 
     pub fn loads(&self, cluster: &str) -> Vec<(GatewayName, GatewayLoad)> {

@@ -203,3 +203,25 @@ fn headroom_is_waived_only_after_the_finalize() {
     story.settings.features.commit(Feature::FORMAT);
     story.command(waiving("db")).unwrap();
 }
+
+#[test]
+fn limits_and_history_wait_for_the_finalize() {
+    let mut story = Story::with_cluster();
+    story.settings.features = Features::unfinalized();
+    story.restart();
+    story.rejoin();
+    let applying = |spec| Command::Apply { manifests: vec![Manifest::new("new", spec)], if_generation: None };
+    let (plain, hold) = (ClusterSpec::new(10), "1h".parse().ok());
+    let terms = Terms { limits: Limits { hold, ..Limits::default() }, ..Terms::default() };
+    for command in [
+        applying(ClusterSpec { hold, ..plain.clone() }),
+        applying(ClusterSpec { window: "any".parse().ok(), ..plain.clone() }),
+        applying(ClusterSpec { max_p99: "1s".parse().ok(), ..plain.clone() }),
+        Command::With { command: applying(plain.clone()).into(), terms },
+        Command::Each { clusters: Selection::All, action: Action::Undo { change: None } },
+    ] {
+        assert_fails(story.command(command), ErrorKind::Refused, "--finalize");
+    }
+    story.command(applying(plain)).unwrap();
+    assert_eq!(story.core.objects().history_of("new"), []);
+}

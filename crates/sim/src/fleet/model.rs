@@ -19,6 +19,7 @@ pub const NAME: &str = "db";
 /// The toy hosts can't start a member with a larger cache.
 pub const HOST_MEMORY: u64 = 1 << 34;
 pub(super) const TICK: Duration = Duration::from_millis(100);
+const REVIEW_INTERVAL: Duration = Duration::from_secs(4);
 
 pub struct Model {
     pub core: Core,
@@ -33,6 +34,8 @@ pub struct Model {
     pub drifted: BTreeMap<Uid, MemberConfig>,
     /// Hosts that lack the memory for any config.
     pub cramped: BTreeSet<String>,
+    /// What the orchestrator measures of every cluster.
+    pub measured: Measured,
     pub operator_runs: bool,
     /// Whether agents bring their labels and records up to date.
     pub saves_labels: bool,
@@ -83,6 +86,10 @@ pub fn replace(members: impl IntoIterator<Item = MemberId>) -> Command {
     }
 }
 
+pub fn undo(name: &str) -> Command {
+    Command::Each { clusters: Selection::Named(vec![name.into()]), action: Action::Undo { change: None } }
+}
+
 pub fn delete_all_pods() -> Command {
     Command::DeletePods { pods: PodSelection::All, new_addresses: false }
 }
@@ -105,6 +112,7 @@ impl Model {
             dark: BTreeSet::new(),
             drifted: BTreeMap::new(),
             cramped: BTreeSet::new(),
+            measured: Measured::default(),
             operator_runs: true,
             saves_labels: true,
             saved: Vec::new(),
@@ -207,6 +215,11 @@ impl Model {
             self.database_of(name).tick(TICK.as_millis() as u64, processes);
         }
         self.has_looked_at_rollouts = self.handle(Request::AdvanceRollouts).is_ok();
+        if self.elapsed.as_millis().is_multiple_of(REVIEW_INTERVAL.as_millis()) {
+            let _ = self.handle(Request::Review(
+                names.iter().map(|it| (it.clone(), self.measured.clone())).collect(),
+            ));
+        }
         if !self.operator_runs {
             return;
         }
@@ -264,6 +277,26 @@ impl Model {
             self.handle(Request::Report(Report { host: host.clone(), pods, ..Default::default() })).unwrap();
             self.step();
         }
+    }
+
+    /// Every pod is deleted, and the orchestrator and the operator start again.
+    pub fn kill_everything(&mut self) {
+        self.ask(delete_all_pods());
+        self.restore_store(self.saved.len());
+        self.kill_operator();
+    }
+
+    /// The reasons of the events so far.
+    pub fn events(&self) -> Vec<&str> {
+        self.saved
+            .iter()
+            .filter_map(|it| if let Entry::Event(it) = it { Some(it.reason.as_str()) } else { None })
+            .collect()
+    }
+
+    /// Lets time pass in which nothing runs.
+    pub fn skip(&mut self, time: Duration) {
+        self.elapsed += time;
     }
 
     pub fn kill_operator(&mut self) {

@@ -277,12 +277,14 @@ fn volume(volume: &Volume) -> Rendered {
 /// Without its phase and conditions, which the store doesn't hold.
 fn cluster(objects: &Objects, cluster: &Cluster) -> Rendered {
     let Cluster { metadata, spec, endpoint, .. } = cluster;
-    let members = objects.volumes_of(cluster.name()).count();
+    const CHANGES_SHOWN: usize = 5;
+    let (members, history) =
+        (objects.volumes_of(cluster.name()).count(), ebb_plan::history_rows(objects, cluster));
     Kind::Cluster.render(
         metadata,
         &[],
         json!(spec),
-        json!({"members": members}),
+        json!({"members": members, "history": history[history.len().saturating_sub(CHANGES_SHOWN)..]}),
         json!([metadata.name, spec.members, members, metadata.generation, "", age(metadata), endpoint]),
     )
 }

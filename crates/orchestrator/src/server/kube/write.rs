@@ -6,7 +6,7 @@ use axum::{
     extract::{Path, Query},
     http::{HeaderMap, header},
 };
-use ebb_api::{Command, Error, Manifest, Need, PodSelection, Right, Scale, Terms};
+use ebb_api::{Action, Command, Error, Manifest, Need, PodSelection, Right, Scale, Selection, Terms};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -15,6 +15,8 @@ use super::render::Kind;
 use super::{patch, read};
 use crate::server::app::App;
 
+/// Setting this annotation asks for the undo of a change. It isn't stored.
+const UNDO: &str = "ebb/undo";
 const SET_BY_SERVER: [&str; 4] = ["uid", "resourceVersion", "generation", "creationTimestamp"];
 
 #[derive(Deserialize, Default)]
@@ -28,7 +30,9 @@ pub struct WriteOptions {
 impl WriteOptions {
     pub async fn run(&self, app: &App, command: Command) -> Answer<()> {
         let command = match ["kubectl-edit", "kubectl-patch"].contains(&self.field_manager.as_str()) {
-            true => Command::With { command: command.into(), terms: Terms { is_edit: true } },
+            true => {
+                Command::With { command: command.into(), terms: Terms { is_edit: true, ..Terms::default() } }
+            }
             false if self.force => Command::Forced(command.into()),
             false => command,
         };
@@ -148,6 +152,21 @@ pub async fn update_cluster(
     let manifest = manifest(after)?;
     if manifest.metadata.name != name {
         return Err(Error::invalid("a cluster cannot be renamed").into());
+    }
+    if let Some(number) = manifest.metadata.annotations.get(UNDO) {
+        if !is_relabelling {
+            return Err(invalid(format!(
+                "{UNDO} is a request, and no part of a file; use `kubectl annotate`"
+            ))
+            .into());
+        }
+        let number = number
+            .parse()
+            .map_err(|_| invalid(format!("{UNDO} is {number:?}; give a number from status.history")))?;
+        let (clusters, action) =
+            (Selection::Named(vec![name.clone()]), Action::Undo { change: Some(number) });
+        options.run(&app, Command::Each { clusters, action }).await?;
+        return current(&app, Kind::Cluster, &name).map(Json);
     }
     if is_relabelling {
         let command = Command::Relabel { manifest: Box::new(manifest.clone()), if_generation: generation };

@@ -1,0 +1,90 @@
+//! What a planned change must keep to. A spec has the defaults, and a request may have its own.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Period, Problem, Window, problem};
+use crate::{Error, Result};
+
+const LONGEST_HOLD: Period = Period(Duration::from_hours(30 * 24));
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase", default)]
+pub struct Limits {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hold: Option<Period>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub window: Option<Window>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_p99: Option<Objective>,
+}
+
+impl Limits {
+    pub fn is_empty(&self) -> bool {
+        *self == Limits::default()
+    }
+
+    /// These, and `defaults` for those that aren't given.
+    pub fn or(&self, defaults: &Limits) -> Limits {
+        Limits {
+            hold: self.hold.or(defaults.hold),
+            window: self.window.clone().or_else(|| defaults.window.clone()),
+            max_p99: self.max_p99.or(defaults.max_p99),
+        }
+    }
+
+    /// Without those that only lift a default.
+    pub fn binding(self) -> Limits {
+        Limits {
+            hold: self.hold.filter(|it| !it.0.is_zero()),
+            window: self.window.filter(|it| !it.is_any()),
+            max_p99: self.max_p99.filter(|it| it.0.is_some()),
+        }
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        self.problem().map_or(Ok(()), |problem| Err(Error::invalid(problem.message)))
+    }
+
+    pub(super) fn problem(&self) -> Option<Problem> {
+        let hold = self.hold.filter(|hold| *hold > LONGEST_HOLD)?;
+        problem("hold", format!("hold is {hold}; give at most {LONGEST_HOLD}"))
+    }
+}
+
+impl fmt::Display for Limits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let parts = [
+            self.window.as_ref().map(|it| format!("window {it}")),
+            self.max_p99.map(|it| format!("maxP99 {it}")),
+            self.hold.map(|it| format!("hold {it}")),
+        ];
+        f.write_str(&Vec::from_iter(parts.into_iter().flatten()).join("; "))
+    }
+}
+
+/// The most that a latency may be, written `50ms`, or `none`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Objective(pub Option<Period>);
+
+impl FromStr for Objective {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.parse::<Period>() {
+            _ if text.trim() == "none" => Ok(Objective(None)),
+            Ok(most) if !most.0.is_zero() => Ok(Objective(Some(most))),
+            _ => Err(format!("{text:?} is not a latency; write one such as 50ms, or none")),
+        }
+    }
+}
+
+impl fmt::Display for Objective {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Some(most) => most.fmt(f),
+            None => f.write_str("none"),
+        }
+    }
+}

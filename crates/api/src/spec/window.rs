@@ -1,0 +1,175 @@
+//! The hours of the week in which a drain may run.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use jiff::Timestamp;
+use jiff::civil::{Date, Time};
+use jiff::tz::{TimeZone, TimeZoneDatabase};
+
+const DAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
+const EXAMPLE: &str = "write one such as 'Mon-Fri 01:00-05:00 Europe/London', or any";
+/// Work that would take longer than this has no end worth naming.
+const MOST_DAYS_AHEAD: usize = 3660;
+
+/// Written `Mon-Fri 01:00-05:00 Europe/London`, by default for every day and in UTC, or `any`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Window {
+    text: String,
+    hours: Option<Hours>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct Hours {
+    /// Those on which it opens, from Monday.
+    days: [bool; 7],
+    opens: Time,
+    /// On the next day, unless it is later than `opens`.
+    closes: Time,
+    zone: TimeZone,
+}
+
+impl Window {
+    pub fn is_any(&self) -> bool {
+        self.hours.is_none()
+    }
+
+    /// The times between which it is open, leaving out all before `now`.
+    fn spans(&self, now: Timestamp) -> impl Iterator<Item = (Timestamp, Timestamp)> {
+        let spans = self.hours.iter().flat_map(move |hours| {
+            let yesterday = hours.zone.to_datetime(now).date().yesterday().ok();
+            let dates = std::iter::successors(yesterday, |date| date.tomorrow().ok());
+            dates.take(MOST_DAYS_AHEAD).filter_map(|date| hours.span_on(date))
+        });
+        let spans = spans.chain(self.is_any().then_some((now, Timestamp::MAX)));
+        spans.map(move |(opens, closes)| (opens.max(now), closes)).filter(|(opens, closes)| opens < closes)
+    }
+
+    /// `None` while it is open.
+    pub fn opens_after(&self, now: Timestamp) -> Option<Timestamp> {
+        self.spans(now).next().map(|(opens, _)| opens).filter(|opens| *opens > now)
+    }
+
+    /// How long it is closed, from now until this much work has been done in it.
+    pub fn delay_of(&self, mut work: Duration, now: Timestamp) -> Duration {
+        let (mut delay, mut last) = (Duration::ZERO, now);
+        for (opens, closes) in self.spans(now) {
+            delay += opens.duration_since(last).unsigned_abs();
+            match work.checked_sub(closes.duration_since(opens).unsigned_abs()) {
+                Some(left) if !left.is_zero() => (work, last) = (left, closes),
+                _ => break,
+            }
+        }
+        delay
+    }
+}
+
+impl Hours {
+    fn span_on(&self, date: Date) -> Option<(Timestamp, Timestamp)> {
+        let at = |date: Date, time| self.zone.to_timestamp(date.to_datetime(time)).ok();
+        let last = if self.closes > self.opens { date } else { date.tomorrow().ok()? };
+        let is_its_day = self.days[date.weekday().to_monday_zero_offset() as usize];
+        at(date, self.opens).zip(at(last, self.closes)).filter(|_| is_its_day)
+    }
+
+    fn parse(words: &[&str]) -> Result<Hours, String> {
+        let times = words.iter().position(|word| word.starts_with(|it: char| it.is_ascii_digit()));
+        let (days, (times, zone)) = match words.split_at(times.ok_or("it has no hours")?) {
+            (days, [times]) => (days, (times, &"UTC")),
+            (days, [times, zone]) => (days, (times, zone)),
+            _ => return Err("only a time zone may follow the hours".into()),
+        };
+        let (opens, closes) = times.split_once('-').ok_or(format!("{times:?} is not a range of hours"))?;
+        let hours = Hours {
+            days: if days.is_empty() { [true; 7] } else { parse_days(&days.concat())? },
+            opens: parse_time(opens)?,
+            closes: if closes == "24:00" { Time::midnight() } else { parse_time(closes)? },
+            // The program's own copy, so that every host reads a window alike, whatever it has installed.
+            zone: TimeZoneDatabase::bundled()
+                .get(zone)
+                .map_err(|_| format!("{zone:?} is not a time zone"))?,
+        };
+        if hours.opens == hours.closes && closes != "24:00" {
+            return Err("it closes when it opens".into());
+        }
+        Ok(hours)
+    }
+}
+
+fn parse_time(text: &str) -> Result<Time, String> {
+    let time = Time::strptime("%H:%M", text).or_else(|_| Time::strptime("%H:%M:%S", text));
+    time.map_err(|_| format!("{text:?} is not a time of day"))
+}
+
+fn parse_days(text: &str) -> Result<[bool; 7], String> {
+    let day = |name: &str| {
+        let is_it = |day: &&str| day.eq_ignore_ascii_case(name) || day[..3].eq_ignore_ascii_case(name);
+        DAYS.iter().position(is_it).ok_or(format!("{name:?} is not a day"))
+    };
+    let mut days = [false; 7];
+    for range in text.split(',') {
+        let (first, last) = range.split_once('-').unwrap_or((range, range));
+        let (first, last) = (day(first)?, day(last)?);
+        (first..=first + (last + 7 - first) % 7).for_each(|day| days[day % 7] = true);
+    }
+    Ok(days)
+}
+
+impl FromStr for Window {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let words = Vec::from_iter(text.split_whitespace());
+        let hours = (words != ["any"]).then(|| Hours::parse(&words)).transpose();
+        let hours = hours.map_err(|why| format!("{text:?} is not a window: {why}; {EXAMPLE}"))?;
+        Ok(Window { text: words.join(" "), hours })
+    }
+}
+
+impl fmt::Display for Window {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.text)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn opens(window: &str, now: &str) -> Option<String> {
+        window.parse::<Window>().unwrap().opens_after(now.parse().unwrap()).map(|it| it.to_string())
+    }
+
+    #[test]
+    fn it_follows_its_zones_clocks_and_runs_past_midnight() {
+        let nights = "Mon-Fri 01:00-05:00 Europe/London";
+        assert_eq!(opens(nights, "2026-03-27T04:59:59Z"), None);
+        assert_eq!(opens(nights, "2026-03-27T05:00:00Z").unwrap(), "2026-03-30T00:00:00Z");
+        assert_eq!(opens("fri-mon 22:00-02:00", "2026-03-31T01:00:00Z"), None);
+        assert_eq!(opens("Sat, Sunday 22:00-02:00", "2026-03-28T01:00:00Z").unwrap(), "2026-03-28T22:00:00Z");
+        assert_eq!(opens("00:00-24:00", "2026-03-28T00:00:00Z"), None);
+        assert_eq!(opens("any", "2026-03-28T00:00:00Z"), None);
+    }
+
+    #[test]
+    fn long_work_waits_out_every_closed_hour() {
+        let (window, now) =
+            ("01:00-05:00".parse::<Window>().unwrap(), "2026-01-05T03:00:00Z".parse().unwrap());
+        let delays = [1, 2, 3, 7].map(|hours| window.delay_of(Duration::from_hours(hours), now));
+        assert_eq!(delays, [0, 0, 20, 40].map(Duration::from_hours));
+    }
+
+    #[test]
+    fn a_refusal_names_the_bad_part() {
+        for (text, part) in [
+            ("", "no hours"),
+            ("Mon-Fry 01:00-05:00", "\"Fry\" is not a day"),
+            ("01:00-25:00", "\"25:00\" is not a time"),
+            ("01:00", "not a range"),
+            ("01:00-01:00", "closes when it opens"),
+            ("01:00-05:00 Mars/Olympus", "\"Mars/Olympus\" is not a time zone"),
+            ("01:00-05:00 UTC x", "only a time zone"),
+        ] {
+            assert!(text.parse::<Window>().unwrap_err().contains(part), "{text}");
+        }
+    }
+}
