@@ -1,7 +1,7 @@
 //! A blocking connection to one server.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use ebb_tls::rustls::ClientConfig;
 use rustix::net::RecvFlags;
 
 use crate::routes::ask_patiently;
-use crate::transport::Transport;
+use crate::transport::{Transport, connect_from};
 use crate::wire::{self, Value};
 
 /// A cluster's lasting address, and its password.
@@ -38,11 +38,12 @@ impl Endpoint {
 pub struct Dialler {
     pub endpoint: Endpoint,
     pub(crate) tls: Option<Arc<ClientConfig>>,
+    pub(crate) source: Option<IpAddr>,
 }
 
 impl Dialler {
     pub fn plain(url: &str) -> anyhow::Result<Self> {
-        Ok(Self { endpoint: Endpoint::parse(url)?, tls: None })
+        Ok(Self { endpoint: Endpoint::parse(url)?, tls: None, source: None })
     }
 
     /// `authority` is what `ebb ca` prints.
@@ -50,8 +51,17 @@ impl Dialler {
         Ok(Self { tls: Some(ebb_tls::config_for_api(authority)?.into()), ..Self::plain(url)? })
     }
 
+    /// Connects from this one of the machine's addresses.
+    pub fn with_source(self, source: Option<IpAddr>) -> Self {
+        Self { source, ..self }
+    }
+
     pub fn open(&self, address: SocketAddr, timeout: Duration) -> io::Result<Connection> {
-        Connection::open_with(address, timeout, self.tls.as_ref())
+        let stream = match self.source {
+            Some(source) => connect_from(source, address, Some(timeout))?,
+            None => TcpStream::connect_timeout(&address, timeout)?,
+        };
+        Connection::over(stream, timeout, self.tls.as_ref())
     }
 
     pub fn log_in(&self, address: SocketAddr, timeout: Duration) -> io::Result<Connection> {
@@ -79,15 +89,10 @@ pub struct Connection {
 impl Connection {
     /// Connects without logging in. `timeout` applies to each later read and write too.
     pub fn open(address: SocketAddr, timeout: Duration) -> io::Result<Self> {
-        Self::open_with(address, timeout, None)
+        Self::over(TcpStream::connect_timeout(&address, timeout)?, timeout, None)
     }
 
-    fn open_with(
-        address: SocketAddr,
-        timeout: Duration,
-        tls: Option<&Arc<ClientConfig>>,
-    ) -> io::Result<Self> {
-        let stream = TcpStream::connect_timeout(&address, timeout)?;
+    fn over(stream: TcpStream, timeout: Duration, tls: Option<&Arc<ClientConfig>>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(timeout))?;
         stream.set_write_timeout(Some(timeout))?;

@@ -1,9 +1,32 @@
 //! A client's socket, plain or under TLS. It uses `rustls`'s own records, so that checked load checks Ebb's too.
 
 use std::io::{self, ErrorKind, Read, Write};
+use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ebb_tls::rustls::{ClientConfig, ClientConnection};
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
+
+/// With no timeout, the socket doesn't block, and may still be connecting.
+pub(crate) fn connect_from(
+    source: IpAddr,
+    to: SocketAddr,
+    timeout: Option<Duration>,
+) -> io::Result<TcpStream> {
+    let family = if to.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let stream =
+        TcpStream::from(rustix::net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?);
+    stream.set_nonblocking(timeout.is_none())?;
+    stream.set_write_timeout(timeout)?;
+    rustix::net::bind(&stream, &SocketAddr::new(source, 0))?;
+    match rustix::net::connect(&stream, &to) {
+        Err(Errno::INPROGRESS) if timeout.is_some() => Err(ErrorKind::TimedOut.into()),
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(stream),
+        Err(error) => Err(error.into()),
+    }
+}
 
 pub(crate) struct Transport<S> {
     pub socket: S,

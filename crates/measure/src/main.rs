@@ -79,7 +79,9 @@ enum Elsewhere {
     Machines(machines::Options),
     /// A shrink between machines that it makes on this one, each with a capped link and disk. Needs root
     Rig(machines::rig::Options),
-    /// Send load, or copy plain files, for `machines`
+    /// Clients' latency and the busiest host's work, by several releases in turn on the same machines
+    Routes(machines::routes::Options),
+    /// Send load, gauge a host or copy plain files, for `machines` and `routes`
     Worker(machines::worker::Options),
 }
 
@@ -193,6 +195,15 @@ async fn run(options: Options) -> Result<()> {
         let Some(enclosure) = &options.inside else { return machines::rig::run_enclosed().await };
         let figures = machines::rig::run(&executable, options, enclosure, quick).await?;
         return format.print(&Outcome { name: options.name(), quick, figures, error: None }, text);
+    }
+    if let Some(Elsewhere::Routes(options)) = &elsewhere {
+        let routes = options.routes(&executable);
+        let figures = match (options.listen, &options.inside) {
+            (Some(listen), _) => until_interrupted(machines::routes::run(options, &routes, listen)).await?,
+            (None, Some(enclosure)) => machines::rig::routes::run(options, routes, enclosure).await?,
+            (None, None) => return machines::rig::run_enclosed().await,
+        };
+        return format.print(&Outcome { name: "routes".into(), quick, figures, error: None }, text);
     }
     if names.is_empty() {
         names.extend(Benchmark::value_variants().iter().filter(|name| all || **name < Benchmark::Steady));

@@ -11,7 +11,7 @@ use mio::{Interest, Registry, Token};
 
 use super::checker::Checker;
 use super::request::Request;
-use crate::transport::Transport;
+use crate::transport::{Transport, connect_from};
 use crate::{Dialler, Value, wire};
 
 const MAX_UNSENT_BYTES: usize = 256 << 10;
@@ -37,7 +37,10 @@ impl Link {
         token: Token,
         now: Time,
     ) -> io::Result<Self> {
-        let mut stream = TcpStream::connect(address)?;
+        let mut stream = match dialler.source {
+            Some(source) => TcpStream::from_std(connect_from(source, address, None)?),
+            None => TcpStream::connect(address)?,
+        };
         stream.set_nodelay(true)?;
         ebb_net::keep_alive(&stream)?;
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;

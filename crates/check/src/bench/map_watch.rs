@@ -11,8 +11,6 @@ use crate::routes::SlotMap;
 
 const MIN_PAUSE: Duration = Duration::from_millis(40);
 const MAX_PAUSE: Duration = Duration::from_millis(200);
-/// A gateway carries requests for a slot that has left it, and doesn't say so.
-const UNASKED_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) struct MapWatch {
     dialler: Dialler,
@@ -23,12 +21,14 @@ pub(super) struct MapWatch {
 
 impl MapWatch {
     /// Its thread ends when it is dropped.
-    pub fn start(dialler: Dialler) -> anyhow::Result<Arc<Self>> {
+    pub fn start(dialler: Dialler, unasked_after: Duration) -> anyhow::Result<Arc<Self>> {
         let map = Mutex::new(Arc::new(SlotMap::first(&dialler)?));
         let (wanted, requests) = mpsc::sync_channel(1);
         let watch = Arc::new(Self { dialler, map, version: AtomicU64::new(0), wanted });
         let weak = Arc::downgrade(&watch);
-        thread::Builder::new().name("bench-map".into()).spawn(move || fetch_on_request(&weak, &requests))?;
+        thread::Builder::new()
+            .name("bench-map".into())
+            .spawn(move || fetch_on_request(&weak, &requests, unasked_after))?;
         Ok(watch)
     }
 
@@ -50,8 +50,8 @@ impl MapWatch {
     }
 }
 
-fn fetch_on_request(watch: &Weak<MapWatch>, requests: &Receiver<()>) {
-    while requests.recv_timeout(UNASKED_AFTER) != Err(RecvTimeoutError::Disconnected)
+fn fetch_on_request(watch: &Weak<MapWatch>, requests: &Receiver<()>, unasked_after: Duration) {
+    while requests.recv_timeout(unasked_after) != Err(RecvTimeoutError::Disconnected)
         && let Some(watch) = watch.upgrade()
     {
         let started = Instant::now();

@@ -74,9 +74,9 @@ impl Bench {
         let keyspace = Keyspace::new(&workload);
         let threads = thread_count(&workload, &keyspace);
         let shared = Arc::new(Shared {
+            map: MapWatch::start(dialler, workload.reload_map_every)?,
             workload,
             keyspace,
-            map: MapWatch::start(dialler)?,
             origin: Instant::now(),
             meter: Mutex::default(),
             stopping: AtomicBool::new(false),

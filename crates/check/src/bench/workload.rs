@@ -33,6 +33,8 @@ pub struct Workload {
     pub seed: u64,
     /// How long a request is retried before it counts as failed.
     pub give_up_after: Duration,
+    /// A gateway carries requests for a slot that has left it, and doesn't say so.
+    pub reload_map_every: Duration,
 }
 
 /// The weight of each kind of request.
@@ -70,6 +72,7 @@ impl Default for Workload {
             threads: None,
             seed: 1,
             give_up_after: Duration::from_secs(60),
+            reload_map_every: Duration::from_secs(1),
         }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use ebb::output::note;
 use ebb_check::{Pace, Workload};
+use itertools::Itertools;
 use tokio::time::sleep;
 
 use super::command::Ebb;
@@ -50,10 +51,10 @@ pub async fn start(workers: &mut Workers, before: Duration) -> Result<()> {
 pub async fn finish(workers: &mut Workers) -> Result<Vec<Results>> {
     note("Reading everything back");
     let results = |reply| match reply {
-        Reply::Finished(results) => Ok(*results),
+        Reply::Finished(results) => Ok(results),
         _ => bail!("a worker sent no report"),
     };
-    workers.ask_clients(|_| Request::Finish).await?.into_iter().map(results).collect()
+    workers.ask_clients(|_| Request::Finish).await?.into_iter().map(results).flatten_ok().collect()
 }
 
 pub fn check(results: &[Results]) -> Result<()> {

@@ -10,7 +10,11 @@ use tokio::process::Command;
 
 pub const NAME: &str = "measured";
 
-pub struct Ebb(pub PathBuf);
+pub struct Ebb {
+    pub program: PathBuf,
+    /// `None` for the usual one.
+    pub home: Option<PathBuf>,
+}
 
 /// The fields of `status` that every release has.
 #[derive(Clone, Deserialize)]
@@ -36,6 +40,7 @@ pub struct Member {
     pub name: String,
     pub host: String,
     pub up: bool,
+    pub sidelined: bool,
     pub bytes: u64,
 }
 
@@ -79,8 +84,18 @@ impl Status {
 }
 
 impl Ebb {
+    pub fn at(program: &Path) -> Ebb {
+        Ebb { program: program.into(), home: None }
+    }
+
     pub async fn run(&self, line: &str) -> Result<String> {
-        output_of(&self.0, line).await
+        let home = self.home.as_ref().map(|home| format!("--home {} ", home.display()));
+        output_of(&self.program, &(home.unwrap_or_default() + line)).await
+    }
+
+    pub async fn ready_hosts(&self) -> Result<usize> {
+        let hosts = self.json("get hosts").await?;
+        Ok(hosts.as_array().into_iter().flatten().filter(|host| host["ready"] == true).count())
     }
 
     pub async fn json(&self, line: &str) -> Result<Value> {

@@ -5,11 +5,14 @@
 
 mod clients;
 mod command;
+mod crowd;
 mod figures;
+mod gauge;
 mod options;
 mod plain_copy;
 mod resize;
 pub mod rig;
+pub mod routes;
 pub mod worker;
 mod workers;
 
@@ -28,7 +31,7 @@ use self::workers::Workers;
 use crate::Figure;
 
 pub async fn run(executable: &Path, options: &Options) -> Result<Vec<Figure>> {
-    let ebb = Ebb(executable.into());
+    let ebb = Ebb::at(executable);
     let mut workers = Workers::gather(options.listen, options.clients).await?;
     ebb.create(&format!("members: {}, {}", options.members, options.spec)).await?;
 

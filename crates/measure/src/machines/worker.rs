@@ -1,28 +1,33 @@
 //! A worker sends its share of the load, or on a storage host takes part in the plain copy.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use ebb::output::note;
 use ebb_check::{Bench, Distribution, Report, Workload};
 use serde::{Deserialize, Serialize};
 
+use super::crowd::Crowd;
+use super::gauge::Reading;
 use super::plain_copy::{self, Source};
 
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 
 #[derive(Args)]
 pub struct Options {
     /// The driver's --listen. The worker serves one run after another, until it is stopped
     #[arg(long, value_name = "IP:PORT")]
     driver: SocketAddr,
-    /// Send no load, and take this host's part in the plain copy
+    /// Send no load, but gauge this host, and take its part in the plain copy
     #[arg(long, value_name = "NAME")]
     host: Option<String>,
+    /// The first of this machine's consecutive addresses that load may come from [default: only its usual one]
+    #[arg(long, value_name = "IP")]
+    sources: Option<Ipv4Addr>,
     /// A folder on the host's data disk
     #[arg(long, default_value = ".")]
     dir: PathBuf,
@@ -41,6 +46,8 @@ pub struct Greeting {
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Preload { url: String, bulk: Vec<Workload>, load: Box<Workload> },
+    Connect(Box<Crowd>),
+    Gauge,
     Start(String),
     Phase(String),
     Finish,
@@ -51,9 +58,13 @@ pub enum Request {
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Loaded,
-    Finished(Box<Results>),
+    /// One for each address.
+    Finished(Vec<Results>),
+    Gauged(Reading),
     Offering(SocketAddr),
-    Fetched { seconds: f64 },
+    Fetched {
+        seconds: f64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,7 +86,8 @@ struct Run<'a> {
     options: &'a Options,
     own_address: SocketAddr,
     bulk: Vec<Bench>,
-    load: Option<Bench>,
+    /// One for each address.
+    load: Vec<Bench>,
     source: Option<Source>,
 }
 
@@ -93,7 +105,7 @@ pub fn run(options: &Options) -> ! {
 
 fn serve(options: &Options, mut stream: &TcpStream) -> Result<()> {
     let own_address = SocketAddr::new(stream.local_addr()?.ip(), options.port);
-    let mut run = Run { options, own_address, bulk: Vec::new(), load: None, source: None };
+    let mut run = Run { options, own_address, bulk: Vec::new(), load: Vec::new(), source: None };
     writeln!(
         stream,
         "{}",
@@ -109,7 +121,6 @@ fn serve(options: &Options, mut stream: &TcpStream) -> Result<()> {
 
 impl Run<'_> {
     fn obey(&mut self, request: Request) -> Result<Option<Reply>> {
-        let load = || self.load.as_ref().context("nothing has been loaded");
         Ok(match request {
             Request::Preload { url, bulk, load } => {
                 let preloaded = |workload| {
@@ -117,24 +128,32 @@ impl Run<'_> {
                     bench.preload().map(|()| bench)
                 };
                 self.bulk = bulk.into_iter().map(preloaded).collect::<Result<_>>()?;
-                self.load = Some(preloaded(*load)?);
+                self.load = vec![preloaded(*load)?];
                 Some(Reply::Loaded)
             }
+            Request::Connect(crowd) => {
+                self.load = crowd.connect(self.options.sources)?;
+                Some(Reply::Loaded)
+            }
+            Request::Gauge => Some(Reply::Gauged(Reading::take()?)),
             Request::Start(phase) => {
-                load()?.start(&phase);
+                self.load.iter().for_each(|load| load.start(&phase));
                 None
             }
             Request::Phase(name) => {
-                load()?.begin_phase(&name);
+                self.load.iter().for_each(|load| load.begin_phase(&name));
                 None
             }
             Request::Finish => {
-                let results = Results {
-                    load: load()?.finish()?,
-                    distributions: load()?.distributions(),
-                    bulk: self.bulk.iter().map(Bench::finish).collect::<Result<_>>()?,
+                self.load.iter().for_each(Bench::stop);
+                let mut results = |load: Bench| {
+                    Ok(Results {
+                        load: load.finish()?,
+                        distributions: load.distributions(),
+                        bulk: self.bulk.drain(..).map(|bulk| bulk.finish()).collect::<Result<_>>()?,
+                    })
                 };
-                Some(Reply::Finished(Box::new(results)))
+                Some(Reply::Finished(self.load.drain(..).map(&mut results).collect::<Result<_>>()?))
             }
             Request::Offer { pieces } => {
                 let source = self.source.insert(Source::start(&self.options.dir, self.own_address, pieces)?);

@@ -62,6 +62,10 @@ impl Workers {
         futures::future::try_join_all(asks).await
     }
 
+    pub fn host_names(&self) -> Vec<String> {
+        self.hosts.keys().cloned().collect()
+    }
+
     /// `request` is given each host's number. The replies come in the order of the names.
     pub async fn ask_hosts(
         &mut self,

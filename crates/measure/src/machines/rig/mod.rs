@@ -9,6 +9,7 @@ mod figures;
 mod hardware;
 mod meters;
 mod options;
+pub mod routes;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -49,7 +50,7 @@ pub async fn run(executable: &Path, options: &Options, enclosure: &str, quick: b
     }
     note(&format!("Making {} machines", shape.members));
     let hardware = Hardware::build(enclosure, shape.members, options.space.0).await?;
-    let figures = Rig { ebb: Ebb(executable.into()), hardware, shape, options }.measure().await;
+    let figures = Rig { ebb: Ebb::at(executable), hardware, shape, options }.measure().await;
     if let Some(out) = &options.out {
         keep_logs(out).await?;
     }
@@ -128,12 +129,10 @@ impl Rig<'_> {
         let join = format!("agent --join https://{orchestrator} --token-file {}/token", enclosure::HOME);
         for host in &hardware.hosts {
             let line = format!("--home {} {join} --name {} --zone {}", host.home(), host.name, host.zone);
-            hardware.start(host, &ebb.0, &line)?;
+            hardware.start(host, &ebb.program, &line)?;
         }
         self.until("the hosts have not all joined", async || {
-            let hosts = ebb.json("get hosts").await?;
-            let ready = hosts.as_array().into_iter().flatten().filter(|host| host["ready"] == true);
-            Ok(ready.count() == hardware.hosts.len())
+            Ok(ebb.ready_hosts().await? == hardware.hosts.len())
         })
         .await?;
         ebb.create(&format!("members: {}, shards: {}, {}", shape.members, shape.shards, options.spec)).await
