@@ -96,6 +96,9 @@ with Lab() as lab:
         print(DELAY, file=cable.stdin, flush=True)
     lab.expect(lab.until(lambda: ask("SLOTS")[0][2][0] != slow, 40), "the map names another gateway")
     time.sleep(12)
+    listed = lambda: f"@{slow.decode()}:" in lab.ebb("endpoint", "db", "--all").stdout
+    is_slow = "--control" not in sys.argv
+    lab.expect(lab.until(lambda: listed() == is_slow, 5), "a slow gateway stays listed, and a sealed one doesn't")
     [client.terminate() for client in clients]
     seen = [json.loads(client.communicate()[0]) for client in clients]
     for kind, it in zip(CLIENTS, seen):

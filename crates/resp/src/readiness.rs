@@ -7,6 +7,8 @@ pub enum Readiness {
     CutOff,
     /// It is to be in no client's map.
     Leaving,
+    /// It is leaving only because its host answers late, so a client can still start from it.
+    Slow,
 }
 
 impl Readiness {
@@ -15,10 +17,11 @@ impl Readiness {
             Self::Ready => "NOAUTH Authentication required.",
             Self::CutOff => "NOAUTH Authentication required. This gateway is cut off.",
             Self::Leaving => "NOAUTH Authentication required. This gateway is leaving.",
+            Self::Slow => "NOAUTH Authentication required. This gateway is slow.",
         }
     }
 
     pub fn of_refusal(text: &str) -> Option<Self> {
-        [Self::Ready, Self::CutOff, Self::Leaving].into_iter().find(|it| it.refusal() == text)
+        [Self::Ready, Self::CutOff, Self::Leaving, Self::Slow].into_iter().find(|it| it.refusal() == text)
     }
 }

@@ -101,6 +101,10 @@ impl Asked {
     pub fn must_lose_its_clients(&self) -> bool {
         self.is_to_seal || self.is_isolated || self.is_slow
     }
+
+    pub fn is_only_slow(&self) -> bool {
+        self.is_slow && !(self.is_to_seal || self.is_isolated)
+    }
 }
 
 /// What becomes a link.

@@ -38,6 +38,7 @@ const VERDICT_LASTS: Duration = Duration::from_secs(10);
 pub struct Sightings {
     named: Mutex<BTreeSet<SocketAddr>>,
     has_reached_another_host: AtomicBool,
+    slow: Mutex<BTreeSet<SocketAddr>>,
 }
 
 impl Sightings {
@@ -48,6 +49,11 @@ impl Sightings {
 
     pub fn note_member_of_another_host(&self) {
         self.has_reached_another_host.store(true, Relaxed);
+    }
+
+    /// The gateways that are in no map because their hosts answer late. Only the endpoint knows any.
+    pub fn slow(&self) -> MutexGuard<'_, BTreeSet<SocketAddr>> {
+        self.slow.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn named(&self) -> MutexGuard<'_, BTreeSet<SocketAddr>> {
@@ -87,7 +93,10 @@ impl Verdicts {
     }
 
     fn gone(&self) -> impl Iterator<Item = SocketAddr> {
-        let gone = self.0.iter().filter(|(_, (answer, _))| matches!(answer, None | Some(Readiness::Leaving)));
+        let gone = self
+            .0
+            .iter()
+            .filter(|(_, (answer, _))| matches!(answer, None | Some(Readiness::Leaving | Readiness::Slow)));
         gone.map(|(address, _)| *address)
     }
 }
@@ -117,6 +126,29 @@ impl Doubts {
 }
 
 pub async fn run(contacts: &Contacts) {
+    tokio::join!(judge_doubtful_gateways(contacts), find_slow_gateways(contacts));
+}
+
+/// A member says only that its gateway takes no clients. One that is merely slow is still worth listing, since the list
+/// goes into clients' settings, which outlast that.
+async fn find_slow_gateways(contacts: &Contacts) {
+    let mut last_seen = BTreeMap::new();
+    while contacts.role == Role::Endpoint {
+        sleep(PAUSE).await;
+        let absent = {
+            let view = &contacts.outlook.borrow().view;
+            last_seen.extend(view.members.iter().filter_map(|it| Some((it.id, gateway(it)?))));
+            last_seen.retain(|id, _| view.member(*id).is_some_and(|it| !it.is_leaving));
+            let absent = view.members.iter().filter(|it| it.is_up && gateway(it).is_none());
+            absent.filter_map(|it| last_seen.get(&it.id).copied()).collect()
+        };
+        let answers = try_each(absent, ask).await.into_iter();
+        *contacts.sightings.slow() =
+            answers.filter(|it| it.1 == Some(Readiness::Slow)).map(|it| it.0).collect();
+    }
+}
+
+async fn judge_doubtful_gateways(contacts: &Contacts) {
     let (mut suspects, mut alone_since) = (BTreeMap::<SocketAddr, Instant>::new(), None::<Instant>);
     let (mut verdicts, mut has_had_clients) = (Verdicts::default(), false);
     loop {

@@ -244,11 +244,12 @@ impl Server for Front<'_> {
     }
 
     fn gateways(&self) -> Vec<SocketAddr> {
-        self.service.map.gateways().into_iter().collect()
+        (&self.service.map.gateways() | &self.service.contacts.sightings.slow()).into_iter().collect()
     }
 
     fn readiness(&self) -> Readiness {
         match (self.service.map.is_leaving(), self.service.is_cut_off) {
+            (true, _) if self.service.contacts.asked.borrow().is_only_slow() => Readiness::Slow,
             (true, _) => Readiness::Leaving,
             (false, true) => Readiness::CutOff,
             (false, false) => Readiness::Ready,
