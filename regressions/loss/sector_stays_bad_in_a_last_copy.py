@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open. It shows in about one run of twelve.
 """A sector that stays unreadable, though it is written again, must cost no key in a shard's last copy.
 
 One such sector is in each table of one member: among the rows, in the parity, or at the very end. The two other members
 lose their data at the same time. The keys are read once more after the first member has restarted, again as the last copy.
 
-The open bug is in journal/bugs/new-table-lands-on-old-bad-sectors.md.
+The bug is in journal/bugs/new-table-lands-on-old-bad-sectors.md.
 
 --control spoils no sector. Needs what `sectors.py` does.
 """

@@ -73,6 +73,15 @@ pub fn can_read(file: &File, offset: u64) -> bool {
     file.read_at(&mut zeroed(BLOCK_BYTES), offset - offset % BLOCK_BYTES as u64).is_ok()
 }
 
+/// The offsets of the blocks for which the device doesn't answer.
+pub fn unreadable_blocks(file: &File, length: u64) -> impl Iterator<Item = u64> {
+    let mut piece = zeroed(READ_BYTES);
+    let failed =
+        (0..length).step_by(READ_BYTES).filter(move |&at| fill(file, at..length, &mut piece).is_err());
+    let blocks = failed.flat_map(move |at| (at..length.min(at + READ_BYTES as u64)).step_by(BLOCK_BYTES));
+    blocks.filter(|&at| !can_read(file, at))
+}
+
 /// Whether the device both fails and answers reads of the same part of the file, which a bad sector never does.
 pub fn is_erratic(file: &File, length: u64) -> bool {
     let mut piece = zeroed(READ_BYTES);

@@ -1,11 +1,13 @@
 //! The receiving end of a copy's stream. It asks only for what its parts lack, and keeps whatever arrives.
+//!
+//! Each part is read back from the device while the next ones arrive, and the copy ends only once all have passed.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Seek};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
@@ -32,6 +34,7 @@ use crate::row::Row;
 /// What has arrived is synced this often, or once it fills this many files.
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 const FILES_IN_A_SYNC: usize = 8;
+const CHECKED_PIECE_BYTES: usize = 1 << 20;
 /// Of a table from another machine, only this much is cached: its index and filter, or all of a small table,
 /// whose rows are the newest. New pages for the rest would cost more processor time than the copy itself.
 /// On one machine the source frees as many pages, and later reads would crowd the disk that all share.
@@ -50,7 +53,7 @@ fn here(error: io::Error) -> CopyFailure {
     CopyFailure::at_receiver(error)
 }
 
-/// A shard's files, received whole, checked and synced, but not in use yet.
+/// A shard's files, received whole, synced and read back, but not in use yet.
 pub struct DiskCopy {
     pub(super) shard: ShardId,
     pub(super) position: Position,
@@ -121,16 +124,22 @@ impl Import {
         let is_unchecked = |table: &TableMeta| {
             !parts.sound.contains(&table.checksum) && self.partial.length(table.checksum) == table.bytes
         };
-        let unchecked: Vec<TableMeta> = tables.iter().copied().filter(is_unchecked).collect();
-        let mut attempt = Attempt {
+        let (to_check, unchecked) = mpsc::channel();
+        tables
+            .iter()
+            .copied()
+            .filter(is_unchecked)
+            .for_each(|it| _ = to_check.send(Unchecked::Kept(it.checksum)));
+        let attempt = Attempt {
             import: &self,
             parts: &mut parts,
             stream,
             admission,
             unsynced: Vec::new(),
             synced_at: Instant::now(),
+            to_check,
         };
-        let newest = attempt.run(tables.iter().zip(held), &unchecked);
+        let newest = attempt.run(tables.iter().zip(held), unchecked);
         self.count_held(&parts);
         self.assemble(offer, newest?).map_err(|error| {
             parts.sound.clear();
@@ -176,25 +185,34 @@ impl Import {
         self.partial.held_bytes.store(held, Relaxed);
     }
 
-    /// Hashes a part as the device has it. After a failed sync, the kernel's cache holds bytes that the device doesn't.
-    fn hash_stored(&self, checksum: u128) -> io::Result<Xxh3Default> {
-        let file = direct::open_past_cache(&self.partial.path(checksum))?;
-        file.sync_all()?;
-        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+    /// Hashes a part as the device has it.
+    fn hash_stored(&self, part: Unchecked) -> io::Result<Xxh3Default> {
+        let file = direct::open_past_cache(&self.partial.path(part.checksum()))?;
+        if matches!(part, Unchecked::Kept(_)) {
+            // After a failed sync, the kernel's cache holds bytes that the device doesn't.
+            file.sync_all()?;
+            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+        }
         let mut hasher = Xxh3Default::new();
-        direct::read(file, |piece| {
+        direct::read_in_pieces(file, CHECKED_PIECE_BYTES, |piece| {
             hasher.update(piece);
             self.partial.work.fetch_add(1, Relaxed);
         })?;
         Ok(hasher)
     }
 
-    /// Says of each table whether its part is sound, until `stop` is set.
-    fn check_kept(&self, tables: &[TableMeta], stop: &AtomicBool) -> Vec<(u128, bool)> {
-        let is_sound =
-            |checksum| self.hash_stored(checksum).is_ok_and(|hasher| hasher.digest128() == checksum);
-        let checksums = tables.iter().map(|table| table.checksum).take_while(|_| !stop.load(Relaxed));
-        checksums.map(|checksum| (checksum, is_sound(checksum))).collect()
+    /// Says of each part whether it is sound, until `stop` is set.
+    fn check(&self, parts: mpsc::Receiver<Unchecked>, stop: &AtomicBool) -> Vec<(u128, bool)> {
+        let is_sound = |part: Unchecked| {
+            let retire = |_: &io::Error| {
+                self.table_cache.volume.retire_bad_sectors(&self.partial.path(part.checksum()));
+            };
+            self.hash_stored(part)
+                .inspect_err(retire)
+                .is_ok_and(|hasher| hasher.digest128() == part.checksum())
+        };
+        let parts = parts.into_iter().take_while(|_| !stop.load(Relaxed));
+        parts.map(|part| (part.checksum(), is_sound(part))).collect()
     }
 
     fn assemble(&self, offer: Offer, newest: TableWriter) -> io::Result<DiskCopy> {
@@ -247,43 +265,57 @@ impl Import {
     }
 }
 
+/// A whole part that hasn't been read back, by its checksum.
+#[derive(Clone, Copy)]
+enum Unchecked {
+    /// From an earlier attempt.
+    Kept(u128),
+    Synced(u128),
+}
+
+impl Unchecked {
+    fn checksum(self) -> u128 {
+        let (Self::Kept(checksum) | Self::Synced(checksum)) = self;
+        checksum
+    }
+}
+
 struct Attempt<'a> {
     import: &'a Import,
     parts: &'a mut Parts,
     stream: &'a mut dyn CopySocket,
     admission: &'a mut dyn Admission,
-    /// Whole parts that have passed their checksum.
+    /// Whole parts that have passed their checksum as they arrived.
     unsynced: Vec<(u128, File)>,
     synced_at: Instant,
+    to_check: mpsc::Sender<Unchecked>,
 }
 
 impl Attempt<'_> {
-    /// Takes what is missing, and meanwhile checks what an earlier process left. Returns the rows.
+    /// Takes what is missing, and meanwhile reads back what is whole. Returns the rows.
     fn run<'t>(
-        &mut self,
+        mut self,
         tables: impl Iterator<Item = (&'t TableMeta, u64)>,
-        unchecked: &[TableMeta],
+        unchecked: mpsc::Receiver<Unchecked>,
     ) -> Result<TableWriter> {
-        let (import, stop) = (self.import, AtomicBool::new(false));
-        std::thread::scope(|scope| {
-            let check =
-                || std::thread::Builder::new().spawn_scoped(scope, || import.check_kept(unchecked, &stop));
-            let checker = (!unchecked.is_empty()).then(check).transpose().map_err(here)?;
+        let (import, stop) = (self.import, &AtomicBool::new(false));
+        std::thread::scope(move |scope| {
+            let checker = std::thread::Builder::new().name("ebb-read-back".into());
+            let checker = checker.spawn_scoped(scope, move || import.check(unchecked, stop)).map_err(here)?;
             let received = self.receive_rows().and_then(|rows| {
                 let mut missing = tables.filter(|(table, held)| *held < table.bytes);
                 missing.try_for_each(|(table, held)| self.receive_table(table, held)).map(|()| rows)
             });
             let synced = self.sync(None);
             stop.store(received.is_err(), Relaxed);
+            drop(self.to_check);
             let mut checked = Ok(());
-            for (checksum, is_sound) in
-                checker.into_iter().flat_map(|it| it.join().expect("a check doesn't panic"))
-            {
+            for (checksum, is_sound) in checker.join().expect("a check doesn't panic") {
                 if is_sound {
                     self.parts.sound.insert(checksum);
                 } else {
                     import.partial.discard(self.parts, checksum);
-                    checked = Err(CopyFailure::at_receiver("a file that was kept fails its checksum"));
+                    checked = Err(CopyFailure::at_receiver("a file fails its checksum on being read back"));
                 }
             }
             received.and_then(|rows| synced.and(checked).map(|()| rows))
@@ -365,7 +397,7 @@ impl Attempt<'_> {
         }
         let mut hasher = Xxh3Default::new();
         if held > 0 {
-            hasher = self.import.hash_stored(table.checksum).map_err(here)?;
+            hasher = self.import.hash_stored(Unchecked::Kept(table.checksum)).map_err(here)?;
             file.seek(io::SeekFrom::Start(held)).map_err(here)?;
         }
         let is_remote = joins_two_machines(self.stream).map_err(at_source)?;
@@ -412,7 +444,7 @@ impl Attempt<'_> {
         }
         for (checksum, _) in whole {
             match synced {
-                Ok(()) => drop(self.parts.sound.insert(checksum)),
+                Ok(()) => _ = self.to_check.send(Unchecked::Synced(checksum)),
                 Err(_) => self.import.partial.discard(self.parts, checksum),
             }
         }

@@ -8,6 +8,7 @@
 mod aside;
 mod backlog;
 mod backup;
+mod bad_sectors;
 mod block;
 mod bounds;
 mod copy;

@@ -42,7 +42,7 @@ pub struct PartialCopy {
 #[derive(Default)]
 pub struct Parts {
     pub present: BTreeSet<u128>,
-    /// Whole, and checked and synced by this process.
+    /// Whole, and synced and read back by this process.
     pub sound: BTreeSet<u128>,
 }
 

@@ -54,6 +54,7 @@ const LARGE_VALUE_BYTES: usize = 64 << 10;
 /// How many evenly spaced bytes of a table stand for it in estimates.
 const SAMPLED_BYTES: u64 = 128;
 const SCAN_BYTES: u64 = 256 << 10;
+const NEW_TABLE_PIECE_BYTES: usize = 1 << 20;
 
 /// `Some(None)` if the key was deleted.
 type Lookup = Result<Option<Option<Value>>, BadTable>;
@@ -340,6 +341,12 @@ impl Table {
     /// `pause` is called after each piece, with its length.
     pub fn verify_with_pauses(&self, piece_bytes: usize, pause: impl FnMut(usize)) -> Result<(), BadTable> {
         self.compare(direct::open_past_cache, piece_bytes, pause)
+    }
+
+    /// Due before a new file is used, since it may lie on sectors that take a write and stay unreadable.
+    fn verify_new(&self) -> Result<(), BadTable> {
+        let checked = self.verify_with_pauses(NEW_TABLE_PIECE_BYTES, |_| GOVERNOR.wait_for_turn());
+        checked.inspect_err(|_| self.table_cache.volume.retire_bad_sectors(&self.path()))
     }
 
     pub fn verify_cached(&self) -> Result<(), BadTable> {

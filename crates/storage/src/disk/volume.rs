@@ -65,6 +65,8 @@ pub enum Kind {
     Table,
     /// Says that the table with its number has failed a read or a checksum.
     Suspect,
+    /// Holds [bad sectors](super::bad_sectors), and nothing to read.
+    BadSectors,
 }
 
 impl Kind {
@@ -87,6 +89,7 @@ impl Kind {
             Self::Spare => "spare",
             Self::Table => "table",
             Self::Suspect => "suspect",
+            Self::BadSectors => "bad",
         }
     }
 }
@@ -128,7 +131,7 @@ pub fn check_format(dir: &Path) -> io::Result<()> {
 /// Parts a folder's files from those that they were hard-linked to. Tables never change, so they stay shared.
 pub fn unshare(dir: &Path) -> io::Result<()> {
     fs::read_dir(dir)?.try_for_each(|file| match file?.path() {
-        table if Kind::Table.names(&table) => Ok(()),
+        fixed if Kind::Table.names(&fixed) || Kind::BadSectors.names(&fixed) => Ok(()),
         file => ebb_files::unshare(&file),
     })
 }

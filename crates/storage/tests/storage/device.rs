@@ -1,4 +1,4 @@
-//! A pretend device under a folder. The test program replaces the C library's calls that write and sync, so
+//! A pretend device under a folder. The test program replaces the C library's calls that read, write and sync, so
 //! it sees those of `lsm-tree` too, and can fail them or work out what a loss of power would leave.
 //!
 //! Like Linux, it forgets the blocks that a failed sync covered: they read back, but no later sync stores them
@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{c_int, c_void};
 use std::fs;
-use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::os::unix::fs::{DirEntryExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, RwLock};
@@ -22,6 +22,8 @@ const BLOCK: usize = 4096;
 const SECTOR: usize = 512;
 
 static DEVICES: RwLock<Vec<Arc<Device>>> = RwLock::new(Vec::new());
+/// Until then, reads needn't look for their device.
+static HAS_BAD_SECTORS: AtomicBool = AtomicBool::new(false);
 
 #[derive(Default)]
 pub struct Device {
@@ -46,6 +48,27 @@ pub struct Device {
     /// How much the test has been told is durable.
     pub acknowledged: AtomicU64,
     synced: Mutex<Synced>,
+    bad_sectors: Mutex<Vec<BadSector>>,
+}
+
+/// It takes writes, and fails every read that goes past the cache. Whenever it is free, the next table to be synced that
+/// is long enough gets it.
+struct BadSector {
+    offset: u64,
+    owner: Option<fs::File>,
+}
+
+impl BadSector {
+    /// Unless that has been removed, or has a hole there.
+    fn file(&self) -> Option<&fs::File> {
+        let has_data =
+            |file| rustix::fs::seek(file, rustix::fs::SeekFrom::Data(self.offset)) == Ok(self.offset);
+        self.owner.as_ref().filter(|file| file.metadata().unwrap().nlink() > 0 && has_data(*file))
+    }
+
+    fn is_in(&self, path: &Path) -> bool {
+        self.file().is_some_and(|file| file.metadata().unwrap().ino() == fs::metadata(path).unwrap().ino())
+    }
 }
 
 /// With their inodes.
@@ -137,6 +160,29 @@ impl Device {
         std::mem::take(&mut self.synced.lock().unwrap().power_cuts)
     }
 
+    pub fn add_bad_sectors(&self, offsets: impl IntoIterator<Item = u64>) {
+        HAS_BAD_SECTORS.store(true, SeqCst);
+        let sectors = offsets.into_iter().map(|offset| BadSector { offset, owner: None });
+        self.bad_sectors.lock().unwrap().extend(sectors);
+    }
+
+    /// Files lose what they have in bad sectors, as they do once the cache is gone. Returns how many sectors are in files.
+    pub fn drop_cache(&self) -> usize {
+        let sectors = self.bad_sectors.lock().unwrap();
+        let wipe = |it: &BadSector| it.file().map(|file| file.write_all_at(&[0; SECTOR], it.offset).unwrap());
+        sectors.iter().filter_map(wipe).count()
+    }
+
+    fn hand_out_bad_sectors(&self, open_file: &Path) {
+        let holds_rows =
+            |path: PathBuf| ["table", "part"].iter().any(|it| path.extension() == Some(it.as_ref()));
+        for sector in self.bad_sectors.lock().unwrap().iter_mut().filter(|sector| sector.file().is_none()) {
+            if fs::read_link(open_file).is_ok_and(holds_rows) {
+                sector.owner = fs::File::options().write(true).open(open_file).ok();
+            }
+        }
+    }
+
     /// What a loss of power now is sure to leave.
     pub fn stored(&self) -> Image {
         let synced = self.synced.lock().unwrap();
@@ -153,6 +199,7 @@ impl Device {
         {
             std::thread::sleep(std::time::Duration::from_millis(1));
         }
+        self.hand_out_bad_sectors(open_file);
         let is_table = fs::read_link(open_file).is_ok_and(|path| path.extension() == Some("table".as_ref()));
         if let Some(offset) = self.flips_new_table_at.lock().unwrap().take_if(|_| is_table) {
             flip_bit(open_file, offset, 0);
@@ -257,4 +304,20 @@ unsafe extern "C" fn pwrite64(fd: c_int, bytes: *const c_void, length: usize, of
     }
     // SAFETY: the caller's arguments are passed on unchanged.
     unsafe { libc::syscall(libc::SYS_pwrite64, fd, bytes, length, offset) as isize }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(fd: c_int, bytes: *mut c_void, length: usize, offset: i64) -> isize {
+    // SAFETY: the call takes no pointers.
+    let is_direct = || unsafe { libc::fcntl(fd, libc::F_GETFL) } & libc::O_DIRECT != 0;
+    if let Some((device, file)) =
+        (HAS_BAD_SECTORS.load(SeqCst) && is_direct()).then(|| device_of(fd)).flatten()
+    {
+        let is_hit = |it: &BadSector| (offset as u64..offset as u64 + length as u64).contains(&it.offset);
+        if device.bad_sectors.lock().unwrap().iter().any(|it| is_hit(it) && it.is_in(&file)) {
+            return fail(libc::EIO);
+        }
+    }
+    // SAFETY: the caller's arguments are passed on unchanged.
+    unsafe { libc::syscall(libc::SYS_pread64, fd, bytes, length, offset) as isize }
 }

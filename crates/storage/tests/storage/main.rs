@@ -3,6 +3,7 @@
 mod against_memory;
 mod aside;
 mod bad_memory;
+mod bad_sectors;
 mod copies;
 mod damage;
 mod device;

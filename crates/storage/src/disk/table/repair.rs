@@ -20,9 +20,9 @@ impl Table {
         self.repair_in_place().or_else(|error| {
             self.uncache();
             let copy = self.readable_part()?;
-            copy.repair_in_place()?;
+            let repaired = copy.repair_in_place();
             File::open(copy.path())?.sync_all()?;
-            copy.verify().map_err(|_| error)?;
+            copy.verify_new().map_err(|_| repaired.err().unwrap_or(error))?;
             fs::rename(copy.path(), self.path())?;
             self.close();
             self.table_cache.volume.sync_folder()

@@ -13,6 +13,7 @@ use super::footer::Tail;
 use super::label::{Cover, Label};
 use super::meta::TableMeta;
 use super::{BLOCK_BYTES, LARGE_VALUE_BYTES, RANK_BYTES, Table, TableCache, parity, to_io, to_item};
+use crate::disk::block::invalid;
 use crate::disk::expiry::Sampler;
 use crate::disk::volume::{WRITE_BEHIND_BYTES, write_behind};
 use crate::row::Row;
@@ -107,7 +108,7 @@ impl TableWriter {
         Ok(())
     }
 
-    /// If there are any tables, they and the whole folder have been synced.
+    /// If there are any tables, they and the whole folder have been synced, and they have been read back.
     pub fn finish(mut self) -> io::Result<Vec<Arc<Table>>> {
         self.finish_table(None)?;
         Ok(self.finished)
@@ -125,8 +126,9 @@ impl TableWriter {
             // Either the file is damaged already, and no scrub would ever notice, or the writer's checksum is
             // wrong: after a short write it has taken in some bytes twice. The blocks' checksums tell which.
             if found != written.into_u128() {
-                table.verify_blocks().map_err(|bad| io::Error::new(io::ErrorKind::InvalidData, bad.cause))?;
+                table.verify_blocks().map_err(|bad| invalid(bad.cause))?;
             }
+            table.verify_new().map_err(|bad| invalid(bad.cause))?;
             self.finished.push(Arc::new(table));
         }
         Ok(())
