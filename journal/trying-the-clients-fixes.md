@@ -9,7 +9,7 @@ Unless a row says otherwise, each scene ran once. The probes that found nothing 
 | --- | --- | --- | --- |
 | All three holders of notes are retired and switched off, as after a shrink | No error | Each new connection's first transaction gets `UNCERTAIN`, for a minute | [Fixed](notes-of-watches.md#silence). `freed_hosts_stop_transactions` |
 | An upgrade from 0.5.0 while a password overlaps | Doesn't apply | The endpoint answers `WRONGPASS` for a second, in three runs of three | [Fixed](bugs/restarted-gateway-keeps-an-ended-password.md). `upgrade_locks_old_passwords_out` |
-| A stream of unawaited calls, after its gateway's freeze of 6 s | No error | The calls of the freeze are refused, and those of the next 5 s too | Open. `freeze_refuses_a_stream_for_5_s_more` |
+| A stream of unawaited calls, after its gateway's freeze of 6 s | No error | The calls of the freeze are refused, and those of the next 5 s too | [Fixed](bugs/freeze-refuses-a-stream-for-5-s-more.md). `freeze_refuses_a_stream_for_5_s_more` |
 | node-redis with RESP2 awaits the same `INCR` every 10 s, through one maintenance | No error | Three calls in a row are refused, over 20 s, since a fence counts at most a second for each | Reported to the fence's author |
 
 None of them loses a write or gives a wrong answer.

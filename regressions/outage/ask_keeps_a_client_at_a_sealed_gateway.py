@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A busy client that asks for notices, but isn't moved by one, is handed over in under 5 s (L24).
 
 node-redis with `disableClientInfo` and `useReplicas` has its standby as a replica, and fails on a notice that names that.

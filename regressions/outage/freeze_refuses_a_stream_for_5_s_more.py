@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A stream of calls is served again soon after its gateway has woken from a long freeze (docs/clients.md#when-a-machine-dies).
 
 Default ioredis makes a call every 20 ms, and awaits none. Its gateway stands still for 6 s. The calls that it makes from 2 s after

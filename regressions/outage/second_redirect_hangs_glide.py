@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail
+# Expected to fail in some runs: the library deadlocks if a redirect arrives amid its own scan.
 """valkey-glide goes on after a maintenance through which it was idle. With --control it is never idle."""
 
 import runpy

@@ -6,6 +6,8 @@ their redirects alone, and makes a fourth call before it gets the rest. With --c
 IOREDIS names the package.
 """
 
+import itertools
+
 from harness import *
 
 CLIENT = """
@@ -45,6 +47,6 @@ with Lab() as lab:
     client.kill()
     replies = [count for _, count in sorted([*map(int, line.split())] for line in client.stdout)]
     counts = [count for count in replies if count]
-    swaps = [pair for pair in zip(counts, counts[1:]) if pair[0] > pair[1]]
+    swaps = [pair for pair in itertools.pairwise(counts) if pair[0] > pair[1]]
     lab.figure = f"of {len(replies)} calls, {replies.count(0)} were refused, and these counts swapped: {swaps}"
     lab.expect(counts and replies[-1] and not swaps, "the calls ran in their order, and went on")

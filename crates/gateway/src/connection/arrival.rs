@@ -17,6 +17,9 @@ use crate::ranking::Source;
 const MAY_HAVE_LEFT: Duration = Duration::from_millis(500);
 /// The end of a client's patience, which is kept for its request to run.
 const TO_RUN: Duration = Duration::from_millis(1500);
+/// A client that stands still for this long while others wait for its requests loses those. It outlasts a lost packet.
+const LONGEST_STANDSTILL: Duration = Duration::from_millis(1500);
+const STOOD_STILL: &str = "UNCERTAIN not run, though later requests may have: this client stood still while another gateway waited for its requests";
 const UNUSED_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -217,6 +220,9 @@ impl<S> Connection<S> {
         let is_at_work = self.has_requests_under_way();
         if !self.arrival.barriers.is_empty() {
             self.review_barriers(now);
+            if let Some(end) = self.end_standstill(now) {
+                return Some(end);
+            }
         }
         if is_at_work {
             return None;
@@ -229,10 +235,25 @@ impl<S> Connection<S> {
         self.stopovers_end(now).or(self.arrival.in_use.as_ref().map(|_| beat))
     }
 
+    /// It may have sent half a request, or be reading no replies. Returns when to look again.
+    fn end_standstill(&mut self, now: Time) -> Option<Time> {
+        let holds_a_barrier = self.arrival.barriers.iter().any(|(_, last)| last.is_none());
+        if !holds_a_barrier || self.is_refusing() || !self.is_stalling() {
+            return None;
+        }
+        let end = self.last_heard() + LONGEST_STANDSTILL;
+        if end <= now {
+            self.refuse(STOOD_STILL);
+            self.review_barriers(now);
+        }
+        (end > now).then_some(end)
+    }
+
     fn review_barriers(&mut self, now: Time) {
         let is_parsed =
             self.input.is_empty() && self.session.is_between_requests() && self.deferred.is_none();
-        let has_started_all = is_parsed && (!self.is_readable || self.is_ending) || self.is_shut();
+        let has_started_all =
+            is_parsed && (!self.is_readable || self.is_ending) || self.is_shut() || self.is_refusing();
         let is_waiting = self.arrival.wait.as_ref().is_some_and(|wait| wait.asked.is_some());
         let may_get_more = self.stopovers_end(now).is_some() && Guard::StopoverEndsWithAMap.holds();
         self.arrival.barriers.retain_mut(|(barrier, last)| {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ebb_protocol::Time;
 
+use super::departure::{STREAM_AFTER, TO_SHORT_SEND};
 use super::gathering::LONGEST_QUIET;
 use super::{Connection, Socket};
 
@@ -79,7 +80,12 @@ impl<S: Socket> Connection<S> {
             // A socket that was full has kept its client silent.
             let quiet_at =
                 if has_caught_up { self.last_arrival.max(since) + LONGEST_QUIET } else { Time::MAX };
-            let longest = if self.pauses.show_a_stream() { LONGEST_STREAM } else { LONGEST_PIPELINE };
+            let longest = match self.pauses.show_a_stream() {
+                // Its library writes a pipeline in one go, so a hand-over would cut it this soon too.
+                true if has_caught_up && self.is_its_clients_only() => STREAM_AFTER + TO_SHORT_SEND,
+                true => LONGEST_STREAM,
+                false => LONGEST_PIPELINE,
+            };
             let end = quiet_at.min(since + longest);
             if end > now {
                 return Some(end);

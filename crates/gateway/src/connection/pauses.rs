@@ -34,8 +34,13 @@ impl Pauses {
         (self.between_requests, self.longest_inside) = (0, self.longest_inside.max(length));
     }
 
+    /// Of the latest ones, which are then its client's and not its link's.
+    pub fn were_between_requests(&self) -> bool {
+        self.between_requests >= PAUSES_OF_A_STREAM
+    }
+
     pub fn show_a_stream(&self) -> bool {
-        self.between_requests >= PAUSES_OF_A_STREAM && !self.is_pooled
+        self.were_between_requests() && !self.is_pooled
     }
 
     /// A silence between two requests that lasts this long is the client's, and not its link's.

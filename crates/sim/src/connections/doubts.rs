@@ -1,5 +1,6 @@
 //! Requests that a gateway must refuse because of what may have happened on another connection.
 
+use std::io::Write;
 use std::net::IpAddr;
 
 use ebb_gateway::hand_over::{HandOver, Purpose};
@@ -131,6 +132,45 @@ fn a_connection_that_is_older_than_a_freeze_starts_nothing_however_late_it_comes
         assert!(old.socket.has_ended() && pair.store.is_empty());
         let mut new = pair.open(OLD, library);
         assert_eq!(pair.last_reply(&mut new, &[WRITE]), ":1\r\n");
+    }
+}
+
+#[test]
+fn a_stream_is_let_go_soon_after_a_freeze() {
+    for library in ["ioredis", "node-redis", "redis-rs"] {
+        let mut pair = Pair::new();
+        let mut old = pair.open(OLD, library);
+        pair.frozen = Some(OLD);
+        pair.wait(5000);
+        pair.frozen = None;
+        for _ in 0..50 {
+            old.send(&[(WRITE, None)], pair.now);
+            pair.wait(20);
+        }
+        let replies = Vec::from_iter(std::iter::from_fn(|| old.next_reply()));
+        assert!(replies.len() >= 40 && replies.iter().all(|it| is_not_run(it)), "{library}: {replies:?}");
+        assert!(old.socket.has_ended() && pair.store.is_empty());
+    }
+}
+
+#[test]
+fn a_client_that_stops_amid_a_request_loses_that_one_and_holds_up_no_neighbour() {
+    for (pause, runs) in [(500, true), (3000, false)] {
+        let mut pair = Pair::new();
+        let mut stopped = pair.open(OLD, "ioredis");
+        pair.ask(&mut stopped, &[WRITE]);
+        pair.gateways.iter().for_each(|gateway| gateway.hear_of(NEW, pair.now));
+        let request = ebb_resp::command(WRITE);
+        stopped.socket.write_all(&request[..10]).unwrap();
+        let mut neighbour = pair.open(NEW, "ioredis");
+        neighbour.send(&[(WRITE, None)], pair.now);
+        pair.wait(pause);
+        assert_eq!(neighbour.next_reply().as_deref(), (!runs).then_some(":2\r\n"));
+        stopped.socket.write_all(&request[10..]).unwrap();
+        pair.wait(500);
+        let reply = stopped.next_reply().unwrap();
+        assert!(if runs { reply == ":2\r\n" } else { is_not_run(&reply) }, "{reply}");
+        assert!(pair.last_reply(&mut stopped, &[WRITE]).starts_with(':'));
     }
 }
 
