@@ -23,6 +23,13 @@ pub struct Pass {
     pub took: Duration,
 }
 
+impl Pass {
+    /// One whose time at the device isn't known, and so lengthens the life of none.
+    pub fn since(began: Time) -> Self {
+        Self { began, took: Duration::ZERO }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Passes<File: Ord> {
     first_heard: BTreeMap<Exclusion, Time>,

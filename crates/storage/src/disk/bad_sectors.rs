@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::fs::{FallocateFlags, fallocate};
 
@@ -21,6 +22,7 @@ const MOST_FILES: usize = 256;
 impl Volume {
     /// Takes a new file that has failed its reading, and that its owner is about to remove.
     pub fn retire_bad_sectors(&self, path: &Path) {
+        self.has_failed_a_reading.store(true, Relaxed);
         match self.keep_unreadable_blocks(path) {
             Ok(0) => {}
             Ok(blocks) => tracing::error!(blocks, "the disk has bad sectors, which won't be used again"),

@@ -1,6 +1,10 @@
 //! Hashes a replica's rows in the background, as they were when its commit point reached a marker.
+//!
+//! In a removal that goes at the drain's pace, and reads from the device, so that it counts for the proof too.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
 
@@ -9,20 +13,24 @@ use ebb_protocol::comparison::{Digest, Marker};
 use ebb_protocol::store::Store;
 
 use super::DiskStore;
+use super::read_back::Throttle;
 use super::shadow::ROW_OVERHEAD_BYTES;
 use super::table::BadTable;
-use super::tree::{Run, memtable_rows, newest_rows};
+use super::tree::{Rows, Run, memtable_rows, newest_rows};
 use crate::digest;
 use crate::memtable::Memtable;
 
 const STEP_BYTES: u64 = 1 << 20;
-/// Nobody waits for a digest, so it takes a quarter of a core and of the disk at most.
+/// Outside a removal, a digest takes a quarter of a core and of the disk at most.
 const RESTS_PER_STEP: u32 = 3;
 
 /// Each shard's latest. Its job ends when the cell is dropped.
 pub type Digests = BTreeMap<ShardId, (Marker, Arc<OnceLock<Digest>>)>;
 
 pub struct Snapshot {
+    pub shard: ShardId,
+    /// Only in a removal.
+    throttle: Option<Arc<Throttle>>,
     memtables: Vec<Arc<Memtable>>,
     runs: Vec<Run>,
     first_rank: u64,
@@ -60,26 +68,37 @@ impl DiskStore {
         replica.commit(marker.index);
         if is_unsplit && !replica.state.log_only && replica.tree.applied == marker.index {
             let (memtables, runs) = (replica.tree.memtables.clone(), replica.tree.runs.clone());
-            self.jobs.digest(Snapshot { memtables, runs, first_rank, marker, result });
+            let throttle = self.throttle_for_digests();
+            self.jobs.digest(Snapshot { shard, throttle, memtables, runs, first_rank, marker, result });
         }
         self.unlogged_commits.insert(shard);
     }
 }
 
 impl Snapshot {
-    pub fn hash(self, is_closing: impl Fn() -> bool) -> Result<(), BadTable> {
+    pub fn is_awaited(&self) -> bool {
+        self.throttle.is_some()
+    }
+
+    pub fn hash(&self, closing: &AtomicBool) -> Result<(), BadTable> {
+        let pacer = self.throttle.as_ref().map(|throttle| RefCell::new(throttle.pacer(closing)));
         let mut sources = memtable_rows(&self.memtables, 0);
-        sources.extend(self.runs.iter().map(Run::all_rows));
+        sources.extend(self.runs.iter().map(|run| match &pacer {
+            Some(pacer) => Box::new(run.tables.iter().flat_map(|table| table.rows_read_back(pacer))) as Rows,
+            None => run.all_rows(),
+        }));
         let (mut sum, mut bytes, mut began) = (0, 0, Instant::now());
         for row in newest_rows(sources) {
             let row = row?;
             sum = digest::add(sum, &row, self.first_rank, self.marker);
             bytes += ROW_OVERHEAD_BYTES + row.bytes();
             if bytes >= STEP_BYTES {
-                if is_closing() || self.result.strong_count() == 0 {
+                if closing.load(Relaxed) || self.result.strong_count() == 0 {
                     return Ok(());
                 }
-                std::thread::sleep(began.elapsed() * RESTS_PER_STEP);
+                if !self.is_awaited() {
+                    std::thread::sleep(began.elapsed() * RESTS_PER_STEP);
+                }
                 (bytes, began) = (0, Instant::now());
             }
         }

@@ -21,9 +21,9 @@ const TRIAL_READS: usize = 8;
 /// A direct write waits for the device, so smaller ones leave it idle between them.
 const DIRECT_WRITE_BYTES: usize = 1 << 20;
 
-type Blocks = AVec<u8, ConstAlign<BLOCK_BYTES>>;
+pub type Blocks = AVec<u8, ConstAlign<BLOCK_BYTES>>;
 
-fn zeroed(bytes: usize) -> Blocks {
+pub fn zeroed(bytes: usize) -> Blocks {
     Blocks::from_iter(BLOCK_BYTES, std::iter::repeat_n(0, bytes))
 }
 
@@ -56,7 +56,7 @@ pub fn read_blocks(file: &File, offset: u64, blocks: usize) -> io::Result<Vec<u8
 }
 
 /// Reads as much of the range as fits. It never asks again at the file's end, where a direct read would be misaligned.
-fn fill(file: &File, range: Range<u64>, buffer: &mut [u8]) -> io::Result<usize> {
+pub fn fill(file: &File, range: Range<u64>, buffer: &mut [u8]) -> io::Result<usize> {
     let mut filled = 0;
     while filled < buffer.len() && range.contains(&(range.start + filled as u64)) {
         match file.read_at(&mut buffer[filled..], range.start + filled as u64)? {

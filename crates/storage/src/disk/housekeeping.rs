@@ -225,7 +225,7 @@ impl DiskStore {
             Report::ReadBack(findings) => self.finish_reading_back(findings),
             Report::Upgraded(upgraded) => self.finish_upgrade(upgraded),
             Report::Opened => self.replicas.mark_all_changed(),
-            Report::Digested => {}
+            Report::Digested(shard) => self.take_passes(shard),
             Report::Damaged(bad) => self.suspect(&bad),
             Report::Rechecked(tables) => {
                 tables.into_iter().for_each(|(number, checked)| self.finish_recheck(number, checked))

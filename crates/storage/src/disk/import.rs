@@ -29,6 +29,7 @@ use super::table::label::{Contents, Cover};
 use super::table::{BadTable, Table, TableCache, TableMeta, TableWriter};
 use super::tree::Run;
 use super::volume::WRITE_BEHIND_BYTES;
+use crate::passes::Pass;
 use crate::row::Row;
 
 /// What has arrived is synced this often, or once it fills this many files.
@@ -122,7 +123,7 @@ impl Import {
         stream.write_all(&block::encode(&held)).map_err(at_source)?;
 
         let is_unchecked = |table: &TableMeta| {
-            !parts.sound.contains(&table.checksum) && self.partial.length(table.checksum) == table.bytes
+            !parts.sound.contains_key(&table.checksum) && self.partial.length(table.checksum) == table.bytes
         };
         let (to_check, unchecked) = mpsc::channel();
         tables
@@ -141,7 +142,7 @@ impl Import {
         };
         let newest = attempt.run(tables.iter().zip(held), unchecked);
         self.count_held(&parts);
-        self.assemble(offer, newest?).map_err(|error| {
+        self.assemble(offer, newest?, &parts).map_err(|error| {
             parts.sound.clear();
             here(error)
         })
@@ -215,7 +216,7 @@ impl Import {
         parts.map(|part| (part.checksum(), is_sound(part))).collect()
     }
 
-    fn assemble(&self, offer: Offer, newest: TableWriter) -> io::Result<DiskCopy> {
+    fn assemble(&self, offer: Offer, newest: TableWriter, parts: &Parts) -> io::Result<DiskCopy> {
         let (mut runs, mut bad_tables) = (Vec::new(), Vec::new());
         for run in offer.runs {
             let link = |meta: TableMeta| {
@@ -227,6 +228,8 @@ impl Import {
                 if original.is_some() {
                     self.table_cache.volume.note_suspicion(table.meta.number)?;
                     bad_tables.push(table.bad(io::Error::other("it was damaged at the source")));
+                } else if let Some(pass) = parts.sound.get(&meta.checksum) {
+                    table.note_pass(*pass);
                 }
                 fs::hard_link(self.partial.path(meta.checksum), table.path()).map(|()| Arc::new(table))
             };
@@ -299,6 +302,7 @@ impl Attempt<'_> {
         unchecked: mpsc::Receiver<Unchecked>,
     ) -> Result<TableWriter> {
         let (import, stop) = (self.import, &AtomicBool::new(false));
+        let pass = Pass::since(super::read_back::now());
         std::thread::scope(move |scope| {
             let checker = std::thread::Builder::new().name("ebb-read-back".into());
             let checker = checker.spawn_scoped(scope, move || import.check(unchecked, stop)).map_err(here)?;
@@ -312,7 +316,7 @@ impl Attempt<'_> {
             let mut checked = Ok(());
             for (checksum, is_sound) in checker.join().expect("a check doesn't panic") {
                 if is_sound {
-                    self.parts.sound.insert(checksum);
+                    self.parts.sound.insert(checksum, pass);
                 } else {
                     import.partial.discard(self.parts, checksum);
                     checked = Err(CopyFailure::at_receiver("a file fails its checksum on being read back"));

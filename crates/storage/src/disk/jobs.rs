@@ -141,7 +141,7 @@ pub enum Report {
     Merged(Subject, Vec<u64>, Result<Option<Run>, Fault>),
     Scrubbed(Vec<BadTable>),
     Opened,
-    Digested,
+    Digested(ShardId),
     LogScrubbed(u64, std::io::Result<u64>),
     ReadBack(Findings),
     Upgraded(Upgraded),
@@ -322,9 +322,10 @@ impl Jobs {
 
     pub fn digest(&mut self, snapshot: Snapshot) {
         self.start(Lane::Digest, "ebb-digest", move |writer| {
-            give_way();
-            let hashed = snapshot.hash(|| writer.closing.load(Ordering::Relaxed));
-            hashed.map_or_else(Report::Damaged, |()| Report::Digested)
+            if !snapshot.is_awaited() {
+                give_way();
+            }
+            snapshot.hash(&writer.closing).map_or_else(Report::Damaged, |()| Report::Digested(snapshot.shard))
         });
     }
 

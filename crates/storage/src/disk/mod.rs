@@ -338,6 +338,7 @@ impl DiskStore {
         let previous = std::mem::replace(&mut replica.logged_tables, tables);
         let replaced = previous.into_iter().filter(|table| !numbers.contains(&table.meta.number));
         self.replaced_tables.extend(replaced.map(|table| (self.log.pending(), table)));
+        self.take_passes(shard);
     }
 
     /// A sound log stays in its segment on a full disk, since the room that is set aside there is all that it has.

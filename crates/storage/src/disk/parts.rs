@@ -16,6 +16,7 @@ use ebb_protocol::ShardId;
 use ebb_protocol::copy::CopyProgress;
 
 use super::volume::{Kind, Volume, spawn};
+use crate::passes::Pass;
 
 /// All of a volume's unfinished copies.
 pub struct PartialCopies {
@@ -43,7 +44,7 @@ pub struct PartialCopy {
 pub struct Parts {
     pub present: BTreeSet<u128>,
     /// Whole, and synced and read back by this process.
-    pub sound: BTreeSet<u128>,
+    pub sound: BTreeMap<u128, Pass>,
 }
 
 impl PartialCopies {

@@ -11,6 +11,7 @@ pub mod label;
 mod meta;
 mod parity;
 mod repair;
+mod scan;
 pub mod unindexed;
 mod writer;
 
@@ -40,8 +41,10 @@ pub use self::writer::TableWriter;
 use super::direct::{self, open_for_small_reads};
 use super::governor::GOVERNOR;
 use super::open_tables::{self, OpenTable, OpenTables};
+use super::read_back;
 use super::residency::Mapping;
 use super::volume::{Kind, Volume, is_io_error, stop};
+use crate::passes::Pass;
 use crate::row::Row;
 
 const RANK_BYTES: usize = 8;
@@ -97,6 +100,8 @@ pub struct Table {
     last_rank: OnceLock<u64>,
     /// Stands in for a damaged index.
     walked: Mutex<Option<Arc<Blocks>>>,
+    /// A reading from the device that served another purpose, until the store takes it for its proofs.
+    pass: Mutex<Option<Pass>>,
 }
 
 impl Drop for Table {
@@ -140,7 +145,16 @@ impl Table {
             is_outdated: OnceLock::new(),
             last_rank: OnceLock::new(),
             walked: Mutex::default(),
+            pass: Mutex::default(),
         }
+    }
+
+    pub fn note_pass(&self, pass: Pass) {
+        *self.pass.lock().expect("a panic ends the process") = Some(pass);
+    }
+
+    pub fn take_pass(&self) -> Option<Pass> {
+        self.pass.lock().expect("a panic ends the process").take()
     }
 
     pub fn add_name(&self) {
@@ -205,17 +219,30 @@ impl Table {
 
     /// Reads the file from end to end, past the block cache.
     pub fn all_rows(&self) -> impl Iterator<Item = Result<Row, BadTable>> {
-        self.rows(self.open().and_then(|table| {
-            let file = open_for_small_reads(&self.path()).map_err(|error| self.bad(error))?;
-            let mut reader = BufReader::with_capacity(self.meta.bytes.min(SCAN_BYTES) as usize, file);
-            let compression = table.metadata.data_block_compression;
-            let next_block = move |_| {
+        let buffered = |file| BufReader::with_capacity(self.meta.bytes.min(SCAN_BYTES) as usize, file);
+        self.scan(move || open_for_small_reads(&self.path()).map(buffered), |_| Ok(()))
+    }
+
+    /// `finish` gets the reader after the last block of rows.
+    fn scan<R: Read>(
+        &self,
+        open: impl FnOnce() -> io::Result<R>,
+        mut finish: impl FnMut(&mut R) -> io::Result<()>,
+    ) -> impl Iterator<Item = Result<Row, BadTable>> {
+        self.rows(self.open().and_then(move |table| {
+            let mut reader = open().map_err(|error| self.bad(error))?;
+            let (compression, blocks) =
+                (table.metadata.data_block_compression, table.metadata.data_block_count);
+            let next_block = move |number| {
+                if number == blocks {
+                    return finish(&mut reader).map(|()| Vec::new());
+                }
                 let block = DataBlock::new(Block::from_reader(&mut reader, compression).map_err(to_io)?);
                 let items = block.iter().map(|item| item.materialize(block.as_slice()));
                 let is_large = block.as_slice().len() > LARGE_VALUE_BYTES;
                 Ok(Vec::from_iter(items.map(|item| if is_large { detach_item(item) } else { item })))
             };
-            Ok((0..table.metadata.data_block_count).map(next_block))
+            Ok((0..=blocks).map(next_block))
         }))
     }
 
@@ -345,8 +372,11 @@ impl Table {
 
     /// Due before a new file is used, since it may lie on sectors that take a write and stay unreadable.
     fn verify_new(&self) -> Result<(), BadTable> {
+        let began = read_back::now();
         let checked = self.verify_with_pauses(NEW_TABLE_PIECE_BYTES, |_| GOVERNOR.wait_for_turn());
-        checked.inspect_err(|_| self.table_cache.volume.retire_bad_sectors(&self.path()))
+        checked.inspect_err(|_| self.table_cache.volume.retire_bad_sectors(&self.path()))?;
+        self.note_pass(Pass::since(began));
+        Ok(())
     }
 
     pub fn verify_cached(&self) -> Result<(), BadTable> {

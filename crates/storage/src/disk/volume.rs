@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, MutexGuard};
 use std::thread::JoinHandle;
 
@@ -146,6 +147,8 @@ pub struct Volume {
     identity: IdentityFiles,
     last_frames: Mutex<BTreeMap<u64, u64>>,
     pub trash: Trash,
+    /// A new file has failed its reading, and the store has yet to hear of it.
+    pub has_failed_a_reading: AtomicBool,
 }
 
 impl Volume {
@@ -162,6 +165,7 @@ impl Volume {
             identity: IdentityFiles::default(),
             last_frames: Mutex::default(),
             trash: Trash::default(),
+            has_failed_a_reading: false.into(),
         };
         let paths = identity::paths(&volume.dir);
         let read = |path, format| block::read_as::<Identity>(format, &mut File::open(path)?);
@@ -225,6 +229,7 @@ impl Volume {
             identity: IdentityFiles::default(),
             last_frames: Mutex::default(),
             trash: Trash::default(),
+            has_failed_a_reading: false.into(),
         })
     }
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use ebb_protocol::ShardId;
+use ebb_protocol::comparison::{Digest, Marker};
 use ebb_protocol::read_back::{Exclusion, ReadBackOrder};
 use ebb_protocol::store::Store;
 use ebb_storage::Limits;
@@ -52,6 +53,67 @@ fn a_table_that_was_read_beside_the_drain_is_not_read_again_even_after_a_restart
     assert!(spoilt_after_its_pass(&home).vouches(SHARD));
     drop(open(&home));
     assert!(open(&home).vouches(SHARD));
+}
+
+/// With no time for the drain's end, nothing is read ahead.
+fn exclude(running: &mut Running) {
+    let (exclusions, shards) = ([EXCLUSION].into(), [(SHARD, EXCLUSION)].into());
+    running.store.order_read_back(ReadBackOrder { exclusions, shards, defers_merges: false });
+}
+
+#[test]
+fn a_table_that_is_flushed_or_copied_after_the_exclusion_needs_no_second_reading() {
+    let (home, target_home) = (Home::new(), Home::new());
+    let (mut source, mut target) = (open(&home), open(&target_home));
+    [&mut source, &mut target].into_iter().for_each(exclude);
+    write_table(&home, &mut source, SHARD);
+    let copy = copy(&mut source, &mut target, SHARD);
+    target.store.install(SHARD, copy);
+    assert_eq!([source, target].map(|it| it.store.bytes_to_read_back()), [0, 0]);
+}
+
+#[test]
+fn a_copy_that_was_read_before_the_exclusion_is_read_again() {
+    let (home, target_home) = (Home::new(), Home::new());
+    let (mut source, mut target) = (open(&home), open(&target_home));
+    write_table(&home, &mut source, SHARD);
+    let copy = copy(&mut source, &mut target, SHARD);
+    spoil_table(&target_home.files("table")[0], 100);
+    exclude(&mut target);
+    target.store.install(SHARD, copy);
+    assert!(!target.vouches(SHARD));
+}
+
+fn digest(running: &mut Running) -> Digest {
+    let index = running.store.state(SHARD).committed + 1;
+    let marker = Marker { index, millis: 0, end_rank: running.store.sharding().ranks(SHARD).end };
+    running.store.append(SHARD, &[put(at(1, index), "absent", None)]);
+    running.store.digest(SHARD, marker);
+    running.store.commit(SHARD, index);
+    while running.store.digest(SHARD, marker) == Digest::Pending && !running.store.has_holes(SHARD) {
+        running.store.maintain();
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    running.store.digest(SHARD, marker)
+}
+
+#[test]
+fn a_comparison_in_a_removal_reads_the_whole_of_each_table_back() {
+    for is_spoilt in [false, true] {
+        let home = Home::new();
+        let mut running = open(&home);
+        let table = write_table(&home, &mut running, SHARD);
+        write_table(&home, &mut running, SHARD);
+        let from_the_cache = digest(&mut running);
+        exclude(&mut running);
+        assert!(running.store.bytes_to_read_back() > 0);
+        if is_spoilt {
+            // In the parity, which no row needs.
+            crate::support::flip_bit(&table, table.metadata().unwrap().len() as usize - 1000, 0);
+        }
+        assert_eq!(digest(&mut running) == from_the_cache, !is_spoilt);
+        running.until(|store| is_spoilt || store.bytes_to_read_back() == 0);
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Reads a replica's files back from the device, after a leaver's exclusion and before the replica vouches for it.
 //!
-//! Tables never change, so they are read beside the drain, each new one as it comes, at a speed that ends with the drain.
+//! A new table is read as it is written, and a comparison reads all of a replica's. Tables never change, so the others are
+//! read beside the drain, at a speed that ends with it.
 //! So are the log's full segments, in its last seconds, and the rest once a proof asks. The log never stops growing, so it
 //! is read as far as it reached at each replica's first request in its present epoch. No leaver is in that epoch, so
 //! none has what the shard logs later.
@@ -13,6 +14,7 @@ mod throttle;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ebb_protocol::control::HEARTBEAT_INTERVAL;
@@ -36,6 +38,8 @@ use crate::rules::take_bytes;
 
 /// In a longer drain the reading waits, or its passes would lapse before the proof.
 const HORIZON: Duration = Duration::from_mins(20);
+/// A pass is made again if it would lapse less than this long after the drain.
+const TIME_FOR_A_PROOF: Duration = Duration::from_mins(2);
 /// Segments that were read sooner would be retired before the proof.
 const LOG_HORIZON: Duration = Duration::from_secs(4);
 /// A restart loses the job that was running.
@@ -78,6 +82,8 @@ pub struct ReadBack {
     drain_left: Option<Duration>,
     pace: f64,
     throttle: Arc<Throttle>,
+    /// For comparisons, which have no time to spread their reading over.
+    unscheduled: Arc<Throttle>,
     /// Shards whose tables a proof waits for.
     awaited: BTreeSet<(ShardId, Exclusion)>,
     awaited_segments: BTreeSet<u64>,
@@ -103,6 +109,7 @@ impl ReadBack {
             drain_left: None,
             pace: 1.0,
             throttle: Arc::new(Throttle::new(Seats::of(dir, marks_dir))),
+            unscheduled: Arc::new(Throttle::new(Seats::of(dir, marks_dir))),
             awaited: BTreeSet::new(),
             awaited_segments: BTreeSet::new(),
             first_asked: BTreeMap::new(),
@@ -152,10 +159,37 @@ impl DiskStore {
         let now = now();
         first_asked.retain(|_, asked| passes.is_recent(asked.at, now));
         (self.read_back.drain_left, self.read_back.pace) = (drain_left, pace);
+        self.read_back.unscheduled.set(pace, 0, Duration::ZERO);
         self.read_tables_back();
         if drain_left.is_some_and(|left| !left.is_zero() && left <= LOG_HORIZON) {
             self.read_full_segments_back();
         }
+    }
+
+    /// Counts the readings that a replica's tables have had as they were written or compared.
+    pub(super) fn take_passes(&mut self, shard: ShardId) {
+        self.note_failed_readings();
+        let ReadBack { order, passes, last_io_error, .. } = &mut self.read_back;
+        let tables = self.replicas.get(&shard).into_iter().flat_map(Replica::tables);
+        let taken = tables.filter_map(|table| Some((table, table.take_pass()?)));
+        let counts = |(table, pass): &(&Arc<Table>, Pass)| {
+            !order.exclusions.is_empty() && pass.began > *last_io_error && !self.suspects.contains(table)
+        };
+        let add = |(table, pass): (&Arc<Table>, Pass)| passes.add(File::Table(table.meta.number), pass);
+        if taken.filter(counts).map(add).count() > 0 {
+            self.save_passes();
+        }
+    }
+
+    fn note_failed_readings(&mut self) {
+        if self.table_cache.volume.has_failed_a_reading.swap(false, Relaxed) {
+            self.read_back.note_io_error();
+        }
+    }
+
+    /// The pace of a comparison, if a removal may be waiting for it.
+    pub(super) fn throttle_for_digests(&self) -> Option<Arc<Throttle>> {
+        (!self.read_back.order.exclusions.is_empty()).then(|| self.read_back.unscheduled.clone())
     }
 
     /// They change no more than tables do, so the proof need wait only for the last.
@@ -211,6 +245,7 @@ impl DiskStore {
 
     /// Whether all of the replica's files have a pass that counts. The reading of the others begins.
     pub(super) fn has_read_back(&mut self, shard: ShardId, exclusion: Exclusion) -> bool {
+        self.note_failed_readings();
         let (read_back, now) = (&mut self.read_back, now());
         read_back.passes.hear_of(exclusion, now);
         let (incarnation, epoch) =
@@ -260,12 +295,15 @@ impl DiskStore {
             .filter(move |it| !self.read_back.passes.counts(&File::Table(it.meta.number), exclusion, now))
     }
 
-    /// A pass that has lapsed is made again only for a proof, so a removal that is held up doesn't read for ever.
+    /// A pass that lapses is made again only for a proof or for a drain that nears its end, so a removal that is held up
+    /// doesn't read for ever.
     fn ordered_tables(&self) -> impl Iterator<Item = &Arc<Table>> {
-        let ReadBack { order, passes, .. } = &self.read_back;
+        let ReadBack { order, passes, drain_left, .. } = &self.read_back;
+        let end = drain_left.filter(|_| self.is_near_the_end_of_a_drain()).map(|left| now() + left);
+        let proof = end.map_or(Time::ZERO, |end| end + TIME_FOR_A_PROOF);
         order.shards.iter().flat_map(move |(shard, exclusion)| {
             self.readable_tables(*shard)
-                .filter(move |it| !passes.follows(&File::Table(it.meta.number), *exclusion))
+                .filter(move |it| !passes.counts(&File::Table(it.meta.number), *exclusion, proof))
         })
     }
 
@@ -328,6 +366,11 @@ impl DiskStore {
                 self.read_log_back();
             }
         }
+        self.save_passes();
+    }
+
+    /// Forgets those of files that are gone.
+    fn save_passes(&mut self) {
         let in_use =
             BTreeSet::from_iter(self.replicas.values().flat_map(Replica::tables).map(|it| it.meta.number));
         self.read_back.retain(|file| match file {
