@@ -1,8 +1,5 @@
 //! Pauses the event loop for the turns of its [`SyncCycle`], and times the log's syncs.
 //!
-//! A loop that wakes for each packet spends most of its time on wake-ups and tiny sends. While its log syncs, a
-//! short pause before each wait lets work pile up. A lone write loses nothing, since it waits for that sync anyway.
-//!
 //! [`SyncCycle`]: crate::core::SyncCycle
 
 use std::sync::{Condvar, Mutex, PoisonError};

@@ -5,10 +5,12 @@ use std::mem::replace;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
+use ebb_net::batching::Processors;
 use ebb_protocol::waits::Load;
 use tokio::runtime::Handle;
 
 pub struct LoadMeter {
+    pub processors: Processors,
     /// The kernel's count of bytes covers every thread: the log, flushes, merges and copies.
     io: Option<File>,
     scheduling: Option<File>,
@@ -25,6 +27,7 @@ impl LoadMeter {
         let [io, scheduling] =
             ["/proc/self/io", "/proc/thread-self/schedstat"].map(|path| File::open(path).ok());
         Self {
+            processors: Processors::default(),
             io,
             scheduling,
             taken_at: Instant::now(),

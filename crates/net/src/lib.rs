@@ -5,6 +5,7 @@
 
 pub mod acknowledgements;
 pub mod admin;
+pub mod batching;
 pub mod cuts;
 mod endpoint;
 mod error;

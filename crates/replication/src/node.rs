@@ -25,7 +25,7 @@ use crate::copying::CopyRequest;
 use crate::expiry::MachineClock;
 use crate::lease::Lease;
 use crate::local::{Cookie, Local, Output, Term};
-use crate::message::{Body, Message};
+use crate::message::{Ask, Body, Message};
 use crate::neighbours::Neighbours;
 use crate::receipts::Budget;
 use crate::requests::{Deferred, Request};
@@ -50,6 +50,7 @@ pub struct Node<S, O: Operation> {
     /// Requests that came before the first map.
     unrouted: VecDeque<Request<O>>,
     requests: u64,
+    appends: u64,
     /// What is left of the last heartbeat's budget.
     rows_to_sweep: usize,
     deferred: Vec<Deferred<O>>,
@@ -113,6 +114,7 @@ impl<S: Store, O: Operation> Node<S, O> {
             split_filter: SplitFilter::default(),
             unrouted: VecDeque::new(),
             requests: 0,
+            appends: 0,
             rows_to_sweep: 0,
             deferred: Vec::new(),
             ticked: now,
@@ -201,6 +203,11 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.window = bytes;
     }
 
+    /// How many requests it has been given, and appends from primaries.
+    pub fn arrivals(&self) -> u64 {
+        self.requests + self.appends
+    }
+
     pub fn now(&self) -> Time {
         self.local.now
     }
@@ -261,6 +268,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         let admitted = self.split_filter.admit(&self.local.store, (from, boot), message);
         let Some(Message { shard, epoch, body, .. }) = admitted else { return };
         let term = Term { shard, epoch };
+        self.appends += u64::from(matches!(body, Body::Ask(Ask::Append(_))));
         match body {
             Body::Ask(ask) => self.shards.touch(shard).asked(&mut self.local, from, term, ask),
             Body::Answer(answer) => {

@@ -19,7 +19,6 @@ mod handshakes;
 mod inquiries;
 mod link;
 mod loops;
-mod pacer;
 mod post;
 mod probe;
 mod service;

@@ -6,7 +6,7 @@
 //! - when a gateway's request may start (`admission.rs`), and how it runs once (`forwarded.rs`) and in time (`clock.rs`);
 //! - what the member tells the coordinators' leader, and how it obeys;
 //! - how much copying it takes on (`pace.rs`), and what its store does about a removal (`removal.rs`);
-//! - when its log syncs (`sync_cycle.rs`);
+//! - when its log syncs, and its loop pauses (`sync_cycle.rs`);
 //! - when the node gets its next tick (`ticker.rs`).
 //!
 //! Its caller sets the time, feeds it, and calls [`Core::flush`] after each batch and at [`Core::flush_due`].
@@ -400,7 +400,8 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             }
         }
         outputs.answers.append(&mut self.admission.answers);
-        self.sync_cycle.end_batch(now, self.node.store().pending_sync() > self.node.store().synced());
+        let is_syncing = self.node.store().pending_sync() > self.node.store().synced();
+        self.sync_cycle.end_batch(now, self.node.arrivals(), is_syncing);
         self.ticker.end_batch(now, || self.node.is_idle());
     }
 

@@ -53,7 +53,7 @@ impl Process {
         let logs = if env.conditions.sync >= millis(10) { 450.0 } else { 1.0 };
         let now = self.node.now();
         let share = self.node.sync_cycle().take_share(now);
-        self.node.sync_cycle().note_waiting_logs(share * logs);
+        self.node.sync_cycle().steer(now, share * logs, || 1.0);
         let has_leader = env.now < self.heard_leader_at + COMMITS_LAG_AFTER;
         let heartbeat = self.node.heartbeat(Measured { disk, load: Load::default(), has_leader });
         self.report(heartbeat, env);

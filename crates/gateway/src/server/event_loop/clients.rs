@@ -147,7 +147,7 @@ impl EventLoop {
         if self.sockets.clients.get_mut(key).is_some_and(|it| it.connection.socket.wants_a_handshake()) {
             self.begin_handshake(key);
         }
-        let Sockets { clients, budget, pacer, now, .. } = &mut self.sockets;
+        let Sockets { clients, budget, now, .. } = &mut self.sockets;
         let Some(client) = clients.get_mut(key).filter(|client| client.is_due) else { return };
         let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
         // One that a predecessor has logged in may have sent a write, and must be answered before it sends that again.
@@ -160,7 +160,6 @@ impl EventLoop {
         client.is_due = false;
         client.connection.replies.share = budget.window_share(client.service);
         if client.connection.has_bytes_to_read() {
-            pacer.note_burst();
             // What is refused takes no room.
             let claim = client.connection.claim_to_reserve(*now);
             let room = if client.connection.is_refusing() {

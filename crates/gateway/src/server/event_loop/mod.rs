@@ -18,6 +18,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use ebb_net::Stopwatch;
+use ebb_net::batching::{Batching, Processors, SHORTEST_TURN};
 use ebb_protocol::Time;
 use ebb_resp::Request;
 use mio::{Interest, Poll, Token, Waker};
@@ -31,7 +32,6 @@ use self::sockets::Sockets;
 use super::admission::Admission;
 use super::budget::{Budget, steps_for_each};
 use super::loops::LoopId;
-use super::pacer::Pacer;
 use super::service::Service;
 use super::succession::Courier;
 use super::{Event, Limits, ServiceId};
@@ -109,7 +109,7 @@ impl EventLoop {
             now: Time::ZERO,
             alarms: BTreeSet::new(),
             budget,
-            pacer: Pacer::default(),
+            replies: 0,
             clients: Slab::new(),
             links: Slab::new(),
             due_clients: Vec::new(),
@@ -144,12 +144,17 @@ impl EventLoop {
 
     pub fn run(mut self) {
         let mut events = mio::Events::with_capacity(EVENTS);
+        let (mut batching, mut processors) = (Batching::default(), Processors::default());
         loop {
             let due = self.next_turn().into_iter().chain(self.pulse.next_beat(self.is_serving())).min();
             let timeout = due.map(|at| at.saturating_sub(self.sockets.now));
-            let turn = self.sockets.pacer.turn(self.sockets.now);
+            batching.note_turn(std::mem::take(&mut self.sockets.replies));
+            batching.steer(self.sockets.now, || processors.take_used());
+            let turn = batching.turn();
             // One cluster's slow requests are no reason to delay another's.
-            if !turn.is_zero() && timeout != Some(Duration::ZERO) && !self.rounds.is_shared(self.sockets.now)
+            if turn >= SHORTEST_TURN
+                && timeout != Some(Duration::ZERO)
+                && !self.rounds.is_shared(self.sockets.now)
             {
                 std::thread::sleep((self.sockets.now + turn).saturating_sub(self.started.elapsed()));
             }

@@ -11,7 +11,6 @@ use crate::forward::{ClientId, Tag};
 use crate::server::budget::Budget;
 use crate::server::client::Client;
 use crate::server::link::Link;
-use crate::server::pacer::Pacer;
 
 /// A key on a list may have passed to another socket, for which the extra look does no harm.
 pub struct Sockets {
@@ -19,7 +18,8 @@ pub struct Sockets {
     /// When clients' waits may be over.
     pub alarms: BTreeSet<(Time, usize)>,
     pub budget: Budget,
-    pub pacer: Pacer,
+    /// In this turn.
+    pub replies: u64,
     pub clients: Slab<Client>,
     pub links: Slab<Link>,
     pub due_clients: Vec<usize>,
@@ -69,8 +69,8 @@ impl Sockets {
     pub fn reply(&mut self, client: ClientId, tag: Tag, reply: Bytes) {
         let asker = &mut self.clients[client as usize];
         let (is_short, was_open) = (reply.len() <= ALLOWANCE, asker.connection.replies.is_window_open());
-        let came = asker.connection.replies.fill(tag, reply);
-        self.pacer.note_reply(self.now - came);
+        asker.connection.replies.fill(tag, reply);
+        self.replies += 1;
         // Its write will review it, once for all of a pipeline's replies.
         if is_short && was_open {
             return self
