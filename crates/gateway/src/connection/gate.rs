@@ -167,6 +167,10 @@ impl<S> Connection<S> {
         {
             return gate;
         }
+        // No new call can pass for one of its redirected requests, so their tickets keep the order by themselves.
+        let needs_only_tickets = departure.pilot.sent.is_none()
+            && !(request.is_watch() || request.is_transaction())
+            && departure.order.to.is_some_and(|to| self.resends_at_the_unlisted_port(to, backend));
         match departure.state {
             // Its client has two primaries for now, and may have sent an earlier one to the other.
             State::Following | State::Draining(_)
@@ -182,7 +186,7 @@ impl<S> Connection<S> {
                 Gate::SendAway(Bytes::from_static(OVERTAKEN))
             }
             State::Serving | State::Following | State::Draining(_) => Gate::Open,
-            State::Sealed if self.is_loading_a_map(departure) => {
+            State::Sealed if self.is_loading_a_map(departure) && !needs_only_tickets => {
                 backend.metrics().cluster_down += 1;
                 Gate::SendAway(Bytes::from_static(TOO_LATE))
             }

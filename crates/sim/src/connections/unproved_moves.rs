@@ -44,6 +44,24 @@ fn a_call_may_have_waited_for_its_connection_since_the_seal_began() {
 }
 
 #[test]
+fn redis_rs_that_wakes_after_a_seal_has_each_call_redirected_until_it_has_a_map() {
+    let (mut it, _) = Move::begin("redis-rs", false, 1);
+    it.wait(10_000);
+    let (mut old, mut stopover) = (it.open(OLD), it.open(STOPOVER));
+    it.wait(200);
+    for _ in 0..5 {
+        it.call(&mut old, 1);
+        it.wait(50);
+        let redirects = it.read(&mut old);
+        assert_eq!(redirects.len(), 1, "call {} was refused", it.last_place);
+        it.follow(&mut stopover, &redirects);
+        it.wait(20);
+    }
+    it.read(&mut stopover);
+    assert_eq!(it.counts, Vec::from_iter((2..=6).map(|it| (it, it))));
+}
+
+#[test]
 fn a_successor_that_started_in_the_move_grants_no_ticket() {
     use ebb_gateway::moves::{Letter, Message};
 
