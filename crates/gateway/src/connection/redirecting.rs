@@ -104,7 +104,9 @@ impl<S> Connection<S> {
         // A redirect doesn't change its map, so none of its new calls can pass for a redirected one there.
         // But a watch is on its connection to the main port.
         let needs_no_watch = !(request.is_watch() || request.is_transaction());
-        if is_heard && needs_no_watch && self.resends_at_the_unlisted_port(target.gateway, backend) {
+        let has_its_own_port = self.resends_at_the_unlisted_port(target.gateway, backend)
+            || self.is_a_nameless_newcomer(target.gateway, backend);
+        if is_heard && needs_no_watch && has_its_own_port {
             target.node = SidePort::UNLISTED.at(target.gateway);
         }
         let held = Held {
@@ -119,6 +121,20 @@ impl<S> Connection<S> {
         let redirects = self.redirects.get_or_insert_default();
         let request = Redirected { digest: held.digest, footprint };
         redirects.unasked.push_back((held, request));
+    }
+
+    /// Whether the request is its first, and alone. Each run of a script sends such a one, so at the main port their
+    /// fences would last for as long as the seal.
+    fn is_a_nameless_newcomer(&self, successor: SocketAddr, backend: &mut impl Backend) -> bool {
+        let is_first = !self.has_run_requests() && self.redirects.is_none() && self.has_no_backlog();
+        self.is_nameless()
+            && is_first
+            && backend.has_side_ports(successor)
+            && backend.moves(|moves, _| moves.features.has(Feature::RedirectFences))
+    }
+
+    pub(super) fn is_nameless(&self) -> bool {
+        !(self.is_a_cluster_library() || self.takes_notices())
     }
 
     pub(super) fn holds_redirects(&self) -> bool {
@@ -218,7 +234,8 @@ impl<S> Connection<S> {
             return;
         };
         let (library, is_unlisted) = (self.current_library(), |node| node == SidePort::UNLISTED.at(gateway));
-        let is_for_a_stopover = (library.stops_over || library.resends_in_any_order) && is_unlisted(node);
+        let is_for_a_stopover =
+            (library.stops_over || library.resends_in_any_order || self.is_nameless()) && is_unlisted(node);
         let have_some_left = self.redirects.as_ref().and_then(|it| it.last_sent_at) >= Some(since);
         let may_be_shifted =
             library.stops_over && is_for_a_stopover && self.keep_new_calls_from_stopover(have_some_left);

@@ -207,13 +207,13 @@ impl<S> Connection<S> {
         let library = self.current_library();
         let way = if self.may_be_stopping_over() {
             Way::Stopover { has_been_here: self.stopover.came_from_the_main_port }
-        } else if library.resends_in_any_order && self.side_port == Some(SidePort::UNLISTED) {
+        } else if (library.resends_in_any_order || self.is_nameless())
+            && self.side_port == Some(SidePort::UNLISTED)
+        {
             Way::Stopover { has_been_here: true }
         } else if self.ticket_check.is_marked && self.may_mark_its_resends() {
             Way::Marked
-        } else if (self.is_a_cluster_library() || self.takes_notices())
-            && !(library.is_pooled || library.resends_in_any_order)
-        {
+        } else if !self.is_nameless() && !(library.is_pooled || library.resends_in_any_order) {
             Way::Doubtful
         } else {
             Way::Plain
@@ -236,6 +236,7 @@ impl<S> Connection<S> {
             run,
             may_wait: false,
             may_share_its_connection,
+            has_stayed: self.is_nameless() && self.has_run_requests(),
             may_be_scattered: self.may_have_scattered_calls(),
             way,
             loan: may_be_split.then_some(loan),

@@ -72,6 +72,8 @@ pub struct Entrant<'a> {
     pub run: &'a Arc<()>,
     pub may_wait: bool,
     pub may_share_its_connection: bool,
+    /// It is a nameless client's, and not its connection's first. So even at the unlisted port it may be a new call.
+    pub has_stayed: bool,
     pub may_be_scattered: bool,
     pub way: Way,
     pub loan: Option<Loan>,
@@ -211,7 +213,13 @@ impl Tickets {
                 || self
                     .last_rivals(&request.footprint)
                     .any(|it| it.origin != origin && (may_be_scattered || it.may_be_scattered));
-            if is_void && !must_move || !self.make_room(now) {
+            // Its request would be refused, and would renew the fence.
+            let reach = Reach::Equal { digest: request.digest, is_at_a_stopover: false };
+            let is_fenced = doubted != Doubted::Nothing
+                && !is_for_a_stopover
+                && !must_move
+                && self.fences.refuses((caller, reach), now);
+            if is_fenced || is_void && !must_move || !self.make_room(now) {
                 return false;
             }
             let is_a_repeat = request.footprint.is_write
@@ -382,7 +390,8 @@ impl Tickets {
                 Admission::Overtaken
             }
             Some(own) => {
-                let is_in_doubt = self.all[&own].is_in_doubt && entrant.way != Way::Marked;
+                let is_in_doubt = self.all[&own].is_in_doubt && entrant.way != Way::Marked
+                    || entrant.has_stayed && entrant.is_at_a_stopover();
                 if entrant.footprint.is_write && (is_in_doubt || entrant.way == Way::Doubtful) {
                     self.raise(entrant.caller, entrant.reach(), now);
                 }

@@ -230,6 +230,51 @@ fn a_nameless_client_keeps_its_order_if_it_first_sends_ahead_as_it_is_redirected
     crate::verdict::catch(|| it.check(new)).unwrap();
 }
 
+/// Makes a call on a new connection to a sealed gateway, and returns its redirect.
+fn call_as_a_newcomer(it: &mut Move) -> (Vec<(u64, String)>, Line) {
+    let mut old = it.open(OLD);
+    it.wait(200);
+    it.call(&mut old, 1);
+    it.wait(200);
+    let redirects = it.read(&mut old);
+    let is_at_the_main_port = redirects.iter().all(|it| it.1.contains(&super::address(NEW).to_string()));
+    (redirects, it.open(if is_at_the_main_port { NEW } else { STOPOVER }))
+}
+
+#[test]
+fn each_run_of_a_script_gets_past_a_sealed_gateway_and_a_librarys_fence_ends() {
+    for (library, least) in [(NAMELESS, 30), ("unheard-of", 2)] {
+        let (mut it, _) = Move::begin(library, false, 1);
+        it.wait(10_000);
+        for _ in 0..30 {
+            let (redirects, mut new) = call_as_a_newcomer(&mut it);
+            if !redirects.is_empty() {
+                it.follow(&mut new, &redirects);
+            }
+            it.wait(100);
+            it.read(&mut new);
+        }
+        assert!(it.counts.len() >= least, "{library}: {:?}", it.counts);
+    }
+}
+
+#[test]
+fn a_nameless_newcomer_keeps_its_order_wherever_it_makes_its_next_call() {
+    for has_stayed in [false, true] {
+        let (mut it, mut old) = Move::begin(NAMELESS, false, 1);
+        it.read(&mut old);
+        it.wait(10_000);
+        let mut next = it.open(if has_stayed { STOPOVER } else { NEW });
+        next.send(&[(&["GET", "other"], None)], it.now);
+        let (redirects, mut named) = call_as_a_newcomer(&mut it);
+        it.keep_calling(&mut next, 1500);
+        it.follow(&mut named, &redirects);
+        it.keep_calling(&mut next, 5000);
+        it.read(&mut named);
+        crate::verdict::catch(|| it.check(next)).unwrap();
+    }
+}
+
 #[test]
 fn an_unknown_librarys_stream_that_resends_its_pilot_keeps_its_other_keys() {
     let (mut it, mut old) = Move::at_rest("unheard-of", false, 1);

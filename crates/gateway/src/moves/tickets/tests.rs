@@ -67,6 +67,7 @@ impl Successor {
             run,
             may_wait: true,
             may_share_its_connection: false,
+            has_stayed: false,
             way,
             loan: self.loan,
             may_be_scattered: self.may_be_scattered,
