@@ -10,6 +10,7 @@ that had any. So are scans with every key and some twice, for the libraries in M
 The counts are printed even if the run ends early.
 
 SEED, ROUNDS, COPIES (of each client), CLIENTS, WAYS, CAUSES and STATES may be set, and more than 5 rounds need a longer TIMEOUT.
+The cause `overload` is run only if CAUSES names it, and no other: a busier address at their gateway has the table move the clients.
 LINK, such as "delay 1ms rate 100mbit", slows every link. RATE, such as "30mbit", does so in a kernel without netem.
 With TLS=1 the clients use rediss://.
 """
@@ -17,6 +18,7 @@ With TLS=1 the clients use rediss://.
 import contextlib
 import itertools
 
+from addresses import flood, gateway_of
 from harness import *
 from stock_clients import PROGRAMS, VARIANTS
 
@@ -104,6 +106,8 @@ with Lab() as lab, contextlib.ExitStack() as ending:
     lab.create(members=4, coordinators=3)
     lab.url = lab.json("endpoint", "db")["url"]
     Client(lab.url).insist([("SET", f"scanned:{n}", n) for n in range(SCANNED)], time.monotonic() + 20)
+    spares = [f"127.0.1.{n}" for n in range(1, 20) if "overload" in CAUSES]
+    homes = {gateway_of(source, lab.url): source for source in spares}
     if "LINK" in os.environ:
         subprocess.run(
             f"ip link set lo mtu 1500 && tc qdisc add dev lo root netem limit 100000 {os.environ['LINK']}",
@@ -128,6 +132,16 @@ with Lab() as lab, contextlib.ExitStack() as ending:
     choices.shuffle(rounds)
     for cause, state in itertools.islice(itertools.cycle(rounds), ROUNDS):
         time.sleep(choices.random())
+        if cause == "overload":
+            gateway = gateway_of("127.0.0.1", lab.url)
+            with flood(homes[gateway], gateway, lab.url, 200):
+                # A rebalance waits this long after the last move.
+                time.sleep(21)
+                with moving(cause, state):
+                    lab.ebb("rebalance", "db")
+                    lab.expect(lab.until(lambda was=gateway: gateway_of("127.0.0.1", lab.url) != was, 10), "they move")
+                    time.sleep(4)
+            continue
         host = busiest_host()
         leave, back = (
             (["retire", host], ["retire", host, "--undo"])

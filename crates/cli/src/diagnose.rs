@@ -6,8 +6,8 @@ use ebb_api::{Client, Gathered};
 use ebb_protocol::traffic::Grouping;
 
 use crate::output::{self, Format};
-use crate::view::traffic;
 use crate::view::units::some_of;
+use crate::view::{addresses, traffic};
 
 /// Commands that ask a cluster's gateways.
 #[derive(Subcommand)]
@@ -25,6 +25,9 @@ pub enum Diagnose {
     /// List the connections at all of a cluster's gateways, or close one
     Clients {
         name: String,
+        /// Show each address with its gateway and its load instead
+        #[arg(long, conflicts_with = "kill")]
+        by_address: bool,
         /// Close this connection. Its client may connect again, and resend a write that has run
         #[arg(long, value_name = "ID")]
         kill: Option<String>,
@@ -60,10 +63,14 @@ pub async fn run(client: &Client, action: Diagnose, format: Format) -> Result<()
             };
             format.print(&first_rows(client.top(&name, by).await?, limit.into())[..], traffic::top)
         }
+        Diagnose::Clients { name, by_address: true, .. } => {
+            let rows = addresses::of(first_rows(client.clients(&name).await?, usize::MAX));
+            format.print(&rows[..], addresses::text)
+        }
         Diagnose::Clients { name, kill: None, .. } => {
             format.print(&first_rows(client.clients(&name).await?, usize::MAX)[..], traffic::clients)
         }
-        Diagnose::Clients { name, kill: Some(id), dry_run: true } => {
+        Diagnose::Clients { name, kill: Some(id), dry_run: true, .. } => {
             let found =
                 first_rows(client.clients(&name).await?, usize::MAX).into_iter().find(|row| row.id == id);
             let row = found.with_context(|| format!("{name} has no client {id}"))?;

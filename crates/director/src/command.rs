@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::{Change, MemberSpec, Refusal};
+use ebb_protocol::clients::{Clients, Place, TableChanges};
 use ebb_protocol::lineage::Count;
 use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::map::{Activation, CopyOrder, Epoch, PassedOver, Proposal};
@@ -122,6 +123,11 @@ pub(crate) enum Step {
     },
     /// The dispute is over in which a person chose against these members' rows. From format 3.
     EndChoices(ShardId, BTreeSet<MemberId>),
+    /// Changes the table of clients, and opens it. `newest` is the last member that they have been spread over. From format 3.
+    PlaceClients {
+        places: Vec<(Clients, Option<Place>)>,
+        newest: Option<MemberId>,
+    },
 }
 
 /// A shard that goes on without witnesses.
@@ -162,4 +168,5 @@ pub struct Outcome {
     /// Each parent with its child, in the order of the children.
     pub(crate) splits: Vec<(ShardId, ShardId)>,
     pub(crate) policy_changed: bool,
+    pub(crate) clients: Vec<TableChanges>,
 }

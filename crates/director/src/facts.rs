@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use ebb_protocol::map::Proposal;
 use ebb_protocol::{MemberId, ShardId, Time};
 
+use crate::clients::GatewayLoads;
 use crate::demand::Demand;
 use crate::health::Health;
 use crate::knowledge::{Harm, Knowledge};
@@ -21,6 +22,7 @@ pub(crate) struct Facts {
     pub roster: Roster,
     pub health: Health,
     pub demand: Demand,
+    pub gateways: GatewayLoads,
     pub shards: Vec<Knowledge>,
     /// Shards that aren't at rest.
     pub unfinished: BTreeSet<ShardId>,
@@ -37,6 +39,7 @@ pub(crate) struct View<'a> {
     pub roster: &'a Roster,
     pub health: &'a Health,
     pub demand: &'a Demand,
+    pub gateways: &'a GatewayLoads,
     pub shards: &'a [Knowledge],
     pub unfinished: &'a BTreeSet<ShardId>,
 }
@@ -51,6 +54,7 @@ impl Facts {
             roster: Roster::new(now, map),
             health: Health::default(),
             demand: Demand::new(now),
+            gateways: GatewayLoads::default(),
             shards: map.shards.iter().map(|_| Knowledge::default()).collect(),
             unfinished: BTreeSet::new(),
         }
@@ -58,8 +62,20 @@ impl Facts {
 
     pub fn view<'a>(&'a self, map: &'a ClusterMap) -> View<'a> {
         let &Self { now, leader, quorum_changing, .. } = self;
-        let Self { settings, roster, health, demand, shards, unfinished, .. } = self;
-        View { now, map, settings, leader, quorum_changing, roster, health, demand, shards, unfinished }
+        let Self { settings, roster, health, demand, gateways, shards, unfinished, .. } = self;
+        View {
+            now,
+            map,
+            settings,
+            leader,
+            quorum_changing,
+            roster,
+            health,
+            demand,
+            gateways,
+            shards,
+            unfinished,
+        }
     }
 
     pub fn known(&self, shard: ShardId) -> &Knowledge {

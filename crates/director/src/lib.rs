@@ -15,6 +15,7 @@
 //! that its live holders allow, and `copies` brings the data to home members that lack it.
 
 mod blockages;
+mod clients;
 mod command;
 mod comparer;
 mod copies;
@@ -120,4 +121,4 @@ fn scramble(first: u64, second: u64) -> u64 {
 }
 
 #[cfg(test)]
-ebb_pins::pin! { postcard: Command, ClusterMap; }
+ebb_pins::pin! { postcard: Command, ClusterMap, ebb_protocol::clients::ClientTable; }

@@ -18,6 +18,7 @@ pub(crate) enum Sequel {
     Steer(ShardId),
     Planned,
     NotersNamed,
+    ClientsPlaced,
     HearingRecorded,
     Reply(RequestId, AdminReply),
 }
@@ -54,6 +55,7 @@ impl Proposer {
             Step::Shard(shard, _) | Step::GoBack(ForcedEpoch { shard, .. }, _) => Sequel::Steer(*shard),
             Step::Plan { .. } => Sequel::Planned,
             Step::NameNoters | Step::NameStayingNoters => Sequel::NotersNamed,
+            Step::PlaceClients { .. } => Sequel::ClientsPlaced,
             _ => Sequel::Nothing,
         };
         self.gathered.push((step, sequel));

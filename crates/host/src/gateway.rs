@@ -423,6 +423,7 @@ impl Front {
                 local: local.map(|(id, _)| id).collect(),
                 endpoint: cluster.endpoint,
                 users,
+                min_members: cluster.spec.min_members,
             },
             is_deleted: cluster.requests.deleted,
         })

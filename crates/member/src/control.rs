@@ -70,7 +70,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
             Some(LinkEvent::SessionOpened) => {
                 info!("reached the coordinators");
                 member.control.report(member.feed().register());
-                member.map_feed.report().into_iter().for_each(|report| member.control.report(report));
+                member.map_feed.reports().for_each(|report| member.control.report(report));
                 heartbeat_due.as_mut().reset(Instant::now());
             }
             Some(LinkEvent::SessionLost) => info!("lost the coordinators"),
@@ -146,6 +146,9 @@ fn obey(member: &Member, order: Order) {
         update.peers.iter().for_each(|peer| member.peers.notice(peer));
         member.map_feed.note_update(update);
         member.node.borrow_mut().store_mut().expect_splits_of(update.sharding);
+    }
+    if let Order::Clients(changes) = &order {
+        return member.map_feed.note_clients(changes);
     }
     if let Order::VolumeSize(bytes) = order {
         member.space.set_volume_size(bytes);

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ebb_gateway::server::view::{
-    CHECK_IN_EVERY, KeyCount, LONGEST_POLL, MemberView, News, Presence, Question, ShardCount, View, Welcome,
+    CHECK_IN_EVERY, KeyCount, LONGEST_POLL, MemberView, News, Presence, Question, ShardCount, View,
+    ViewChanges, Welcome,
 };
 use ebb_net::{Handshake, NetError, Stream};
+use ebb_protocol::clients::{ClientNews, ClientTable, TableChanges, Usage};
 use ebb_protocol::control::Report;
 use ebb_protocol::map::{GatewayAddress, MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
@@ -22,7 +24,7 @@ use ebb_replication::Routing;
 use ebb_storage::Recounted;
 use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::member::Member;
 
@@ -51,6 +53,8 @@ pub struct MapFeed {
     own_gateway: Cell<Option<Option<(GatewayAddress, GatewayMetrics)>>>,
     is_gateway_leaving: Cell<bool>,
     checked_in: Notify,
+    clients: watch::Sender<Arc<ClientTable>>,
+    usage: RefCell<Option<Usage>>,
 }
 
 impl MapFeed {
@@ -72,12 +76,21 @@ impl MapFeed {
         }
     }
 
+    pub fn note_clients(&self, changes: &TableChanges) {
+        self.clients.send_modify(|table| Arc::make_mut(table).apply(changes));
+    }
+
     pub fn own_gateway(&self) -> Option<(SocketAddr, GatewayMetrics)> {
         self.own_gateway.get().flatten().map(|(address, metrics)| (address.main, metrics))
     }
 
-    /// Due in each new session with the coordinators too.
-    pub fn report(&self) -> Option<Report> {
+    /// For a new session with the coordinators.
+    pub fn reports(&self) -> impl Iterator<Item = Report> {
+        let usage = self.usage.borrow().clone();
+        self.report().into_iter().chain(usage.map(|usage| Report::Clients(ClientNews::Usage(usage))))
+    }
+
+    fn report(&self) -> Option<Report> {
         let gateway = self.own_gateway.get()?.filter(|_| !self.is_gateway_leaving.get());
         Some(Report::Gateway(gateway.map(|(address, _)| address)))
     }
@@ -107,17 +120,32 @@ pub async fn watch_gateway(member: Rc<Member>) {
 pub async fn serve(member: &Member, peer: Handshake, stream: Stream) -> Result<(), NetError> {
     let (mut reader, mut writer) = member.endpoint.framed(peer.member, stream);
     let (mut changed, mut sent) = (member.map_feed.changed.subscribe(), View::default());
+    let (mut table, mut sent_table) = (member.map_feed.clients.subscribe(), Arc::<ClientTable>::default());
     changed.mark_changed();
+    table.mark_changed();
     loop {
         match timeout(ABANDONED_AFTER, reader.next()).await.map_err(|_| NetError::TimedOut)?? {
             Question::Map => {
                 let view = timeout(LONGEST_POLL, changed.changed()).await.ok().and_then(|_| view(member));
-                let view = view.map(|view| sent.advance_to(view));
-                let lineage = member.node.borrow().routing().lineage();
-                // A lineage's maps are numbered above it.
-                let is_cut_off = member.map_feed.version.get() < lineage
-                    || (member.now() > CUT_OFF_AFTER && !member.control.has_heard_within(CUT_OFF_AFTER));
-                writer.send(&News { lineage, is_cut_off, view }).await?;
+                writer.send(&news(member, view.map(|view| sent.advance_to(view)))).await?;
+            }
+            Question::MapAndClients => {
+                let view = tokio::select! {
+                    biased;
+                    _ = changed.changed() => view(member),
+                    _ = table.changed() => None,
+                    () = sleep(LONGEST_POLL) => None,
+                };
+                let old = std::mem::replace(&mut sent_table, table.borrow_and_update().clone());
+                let clients = (!Arc::ptr_eq(&old, &sent_table)).then(|| sent_table.changes_since(&old));
+                writer.send(&(news(member, view.map(|view| sent.advance_to(view))), clients)).await?;
+            }
+            Question::Clients(news) => {
+                if let ClientNews::Usage(usage) = &news {
+                    member.map_feed.usage.replace(Some(usage.clone()));
+                }
+                member.control.report(Report::Clients(news));
+                writer.send(&()).await?;
             }
             Question::CheckIn { address, metrics, is_leaving } => {
                 note_gateway(member, Some((address, metrics)), is_leaving);
@@ -139,6 +167,14 @@ pub async fn serve(member: &Member, peer: Handshake, stream: Stream) -> Result<(
             Question::KeysByShard => writer.send(&led_keys(member, &recount(member).await)).await?,
         }
     }
+}
+
+fn news(member: &Member, view: Option<ViewChanges>) -> News<ViewChanges> {
+    let lineage = member.node.borrow().routing().lineage();
+    // A lineage's maps are numbered above it.
+    let is_cut_off = member.map_feed.version.get() < lineage
+        || (member.now() > CUT_OFF_AFTER && !member.control.has_heard_within(CUT_OFF_AFTER));
+    News { lineage, is_cut_off, view }
 }
 
 fn view(member: &Member) -> Option<View> {

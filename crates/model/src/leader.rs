@@ -108,8 +108,7 @@ impl<H: Hardware> World<H> {
         for command in log.into_iter().take(committed) {
             self.map.apply(command);
         }
-        let snapshot = postcard::to_stdvec(&self.map).expect("a map can be encoded");
-        self.map = postcard::from_bytes(&snapshot).expect("it was just encoded");
+        self.map = ebb_director::ClusterMap::decode(&self.map.encode()).expect("it was just encoded");
         self.members.values_mut().flat_map(|it| &mut it.process).for_each(|process| process.session = None);
     }
 

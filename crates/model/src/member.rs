@@ -83,6 +83,7 @@ pub struct Told {
     pub sidelined: Option<Sidelined>,
     pub read_back: ReadBackOrder,
     pub drain_left: Option<Duration>,
+    pub clients: ebb_protocol::clients::ClientTable,
 }
 
 impl Told {
@@ -96,6 +97,7 @@ impl Told {
             Order::Pace(pace) => self.pace = pace.bytes_per_second,
             Order::Sidelined(sidelined) => self.sidelined = *sidelined,
             Order::ReadBack(order) => self.read_back = order.clone(),
+            Order::Clients(changes) => self.clients.apply(changes),
             Order::DrainLeft(left) => self.drain_left = *left,
             _ => {}
         }

@@ -56,6 +56,8 @@ pub enum Report {
     VersionNoted(u64),
     /// From format 2. The gateway of its host can't connect to these. Sent every second while there are any.
     Unreachable(BTreeSet<MemberId>),
+    /// From format 3. A gateway has said this to the member.
+    Clients(crate::clients::ClientNews),
 }
 
 /// What a member can say for its shards at the instant of a ping.
@@ -260,6 +262,8 @@ pub enum Order {
         epoch: EpochNumber,
         round: i64,
     },
+    /// From format 3, for the member to pass on to gateways. The first of a session is complete.
+    Clients(crate::clients::TableChanges),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -41,6 +41,9 @@ pub enum Feature {
 
     /// A spec or a request has the keys for planned changes, and the store has each cluster's history.
     Planning,
+
+    /// The coordinators place client addresses at gateways, in a table that they publish.
+    ClientTable,
 }
 
 impl Feature {

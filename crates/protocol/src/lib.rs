@@ -4,6 +4,7 @@
 pub mod admin;
 pub mod backup;
 pub mod capacity;
+pub mod clients;
 pub mod comparison;
 pub mod control;
 pub mod copy;

@@ -69,6 +69,22 @@ pub struct ClientInfo {
     pub open_requests: u64,
     pub unread_bytes: u64,
     pub buffered_bytes: u64,
+    /// `None` for a client that follows no map.
+    #[serde(default)]
+    pub placement: Option<Placement>,
+}
+
+/// Of a client's address.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Placement {
+    /// The gateways that its map names.
+    pub belongs_at: Option<SocketAddr>,
+    pub standby: Option<SocketAddr>,
+    /// The main port of the gateway that has the connection, if it has lately sent requests there.
+    pub served_at: Option<SocketAddr>,
+    /// At that gateway.
+    pub requests_per_second: u32,
 }
 
 /// Its texts are escaped.

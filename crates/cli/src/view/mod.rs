@@ -1,6 +1,7 @@
 //! Results as text for people. Nothing here does I/O.
 
 pub mod access;
+pub mod addresses;
 pub mod change;
 pub mod history;
 pub mod ledger;

@@ -22,7 +22,7 @@ impl Machine for Map {
     }
 
     fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&self.0).expect("the map always encodes")
+        self.0.encode()
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {

@@ -16,6 +16,7 @@
 //! | `proof` | Whether a leaver's data is safe elsewhere |
 //! | `recorder` | When commits are recorded |
 //! | `read_back` | What each member reads back for the proofs to come |
+//! | `clients` | Which gateway each client address belongs at |
 //! | `publisher` | What each member is told of the map, and when |
 //!
 //! Only this module changes the facts or calls one part with another's results: `sessions` for what concerns a member,
@@ -23,6 +24,7 @@
 //! and `recovery` for a person's decisions.
 
 mod choices;
+mod clients;
 mod hearing;
 mod notes;
 mod recovery;
@@ -36,6 +38,7 @@ use ebb_protocol::admin::{AdminReply, AdminRequest, Change, ShardView};
 use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 use self::sessions::Contender;
+use crate::clients::ClientPlacement;
 use crate::command::{Outcome, ShardStep, Step};
 use crate::comparer::Comparer;
 use crate::copies::Copies;
@@ -93,6 +96,7 @@ pub struct Director {
     read_backs: ReadBacks,
     pings: PingRounds,
     publisher: Publisher,
+    clients: ClientPlacement,
     recorder: Recorder,
     proposer: Proposer,
     actions: Vec<Action>,
@@ -126,6 +130,7 @@ impl Director {
             read_backs: ReadBacks::default(),
             pings: PingRounds::default(),
             publisher: Publisher::default(),
+            clients: ClientPlacement::default(),
             recorder: Recorder::new(now),
             proposer: Proposer::new(seed),
             actions: Vec::new(),
@@ -183,6 +188,7 @@ impl Director {
                 self.steer(map, shard);
             }
             self.start_copies(map);
+            self.clients.review(self.facts.view(map), &mut self.proposer);
         }
         self.proofs.advance(self.facts.view(map), &mut self.proposer, &mut self.actions);
         for (id, confirmed) in self.pings.take_finished(self.facts.view(map), &mut self.actions) {
@@ -198,6 +204,7 @@ impl Director {
             self.facts.roster.registration_deadline(),
             self.pings.deadline(),
             self.look_at_overdue,
+            self.clients.deadline(self.facts.now),
             self.publisher.deadline(self.facts.roster.members.len()),
         ];
         timers.into_iter().flatten().fold(self.next_sweep, Time::min)
@@ -232,6 +239,7 @@ impl Director {
     fn sweep(&mut self, map: &ClusterMap) {
         self.next_sweep = self.facts.now + SWEEP_INTERVAL;
         self.review_health(map);
+        self.facts.gateways.forget_old(&self.facts.roster, self.facts.now);
         let slow_voters = map.voters.iter().filter(|voter| self.facts.health.is_sidelined(**voter));
         self.is_only_slow_voter = slow_voters.eq([&self.facts.leader]);
         let silence = self.facts.health.tolerated_silence(self.facts.settings.silence);
@@ -381,12 +389,14 @@ impl Director {
             self.absorb_record(map, shard);
         }
         self.dirty.extend(outcome.homes);
+        outcome.clients.into_iter().for_each(|changes| self.send_client_changes(changes));
         let mut refusals: BTreeMap<_, _> = outcome.refusals.into_iter().collect();
         for (index, sequel) in self.proposer.applied(outcome.command).into_iter().enumerate() {
             match sequel {
                 Sequel::Nothing => {}
                 Sequel::HearingRecorded => self.on_hearing_recorded(map),
                 Sequel::NotersNamed => self.notes.is_naming = false,
+                Sequel::ClientsPlaced => self.clients.note_applied(),
                 Sequel::Steer(shard) => {
                     self.facts.known_mut(shard).in_flight = false;
                     self.facts.unfinished.insert(shard);

@@ -55,7 +55,11 @@ impl Director {
         }
         match report {
             Report::Heartbeat(heartbeat) => self.on_heartbeat(map, member, heartbeat),
-            Report::Gateway(address) => self.publisher.note_gateway(member, address),
+            Report::Gateway(address) => {
+                self.facts.gateways.note_presence(member, address.is_some());
+                self.publisher.note_gateway(member, address)
+            }
+            Report::Clients(news) => self.on_client_news(member, news),
             Report::Copies(reports) => self.copies.note_reports(member, reports),
             Report::Overdue(waits) => {
                 self.facts.health.note_overdue(self.facts.now, member, waits);
@@ -248,7 +252,7 @@ impl Director {
             self.send_verdict(member);
         }
         if map.is_registered(member, start) {
-            return self.come_up(member);
+            return self.come_up(map, member);
         }
         if was_up {
             self.set_liveness(member, Liveness::Expected);
@@ -277,7 +281,7 @@ impl Director {
         let committed = &map.members[&member];
         if map.is_registered(member, start) {
             if !presence.is_up() {
-                self.come_up(member);
+                self.come_up(map, member);
             }
         } else if presence.is_up() {
             // A step proposed before this session opened has overwritten what it registered.
@@ -288,8 +292,9 @@ impl Director {
         }
     }
 
-    fn come_up(&mut self, member: MemberId) {
+    fn come_up(&mut self, map: &ClusterMap, member: MemberId) {
         self.set_liveness(member, Liveness::Up);
+        self.send_client_table(map, member);
         self.publisher.note_newcomer(member);
     }
 

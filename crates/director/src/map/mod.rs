@@ -18,6 +18,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::{Change, MemberSpec, Policy, Refusal, Standing};
+use ebb_protocol::clients::{ClientTable, TableChanges};
 use ebb_protocol::comparison::{Comparisons, Mismatches};
 use ebb_protocol::lease::Weights;
 use ebb_protocol::lineage::Count;
@@ -105,6 +106,12 @@ pub struct ClusterMap {
     odd_bystanders: Mismatches,
     /// See [`ebb_protocol::admin::Change::Overrule`].
     pub(crate) overruled: BTreeMap<MemberId, BTreeSet<ShardId>>,
+    /// This and the next are stored behind the rest, and only once the table is open.
+    #[serde(skip)]
+    pub(crate) clients: ClientTable,
+    /// The last member that there was when the table opened, or a person last had clients spread. Those after it are a growth.
+    #[serde(skip)]
+    pub(crate) newest_gateway: MemberId,
 }
 
 /// A recovered shard that has yet to take a write.
@@ -121,8 +128,16 @@ pub(crate) struct Unwritten {
 impl ClusterMap {
     /// Reads a map that this build or an earlier one encoded. Theirs may lack the last fields, each of which is empty as a zero.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
-        let map: Self = postcard::from_bytes(&[bytes, &[0; 64]].concat())?;
-        Ok(Self { unused_leads: BTreeMap::new(), ..map })
+        let (map, clients, newest_gateway): (Self, _, _) = postcard::from_bytes(&[bytes, &[0; 64]].concat())?;
+        Ok(Self { unused_leads: BTreeMap::new(), clients, newest_gateway, ..map })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let bytes = match self.clients.is_open() {
+            true => postcard::to_stdvec(&(self, &self.clients, self.newest_gateway)),
+            false => postcard::to_stdvec(self),
+        };
+        bytes.expect("memory takes any map")
     }
 
     /// A cluster's first map, which admits the seed.
@@ -332,6 +347,13 @@ impl ClusterMap {
             }
             Step::Overrule { fence, members, holders } => self.overrule(fence, &members, holders, outcome)?,
             Step::EndChoices(shard, members) => self.end_choices(shard, members, outcome),
+            Step::PlaceClients { places, newest } => {
+                let changes =
+                    TableChanges { version: self.version, is_complete: !self.clients.is_open(), places };
+                self.clients.apply(&changes);
+                self.newest_gateway = newest.unwrap_or(self.newest_gateway);
+                outcome.clients.push(changes);
+            }
             Step::SeatNoters(named_at) => self.seat_noters(named_at, outcome),
             Step::Disown => self.disown_shards(outcome),
             Step::HeardOf(count) => self.hear_of(count, outcome),

@@ -59,6 +59,7 @@ impl ClusterMap {
             must_reach, continued, comparisons, origins, odd_bystanders, overruled,
             version: _, fence: _, exclusion_version: _, forgotten: _, policy: _, voters: _, learners: _,
             voter_target: _, epoch_floor: _, plan_basis: _, calm_micros: _, copied_bytes: _, unused_leads: _,
+            clients: _, newest_gateway: _,
             rest_limits: _, given_up: _, request: _, proved: _, once_window: _, switched_off: _, exclusions: _,
             recorded_epochs: _, known_counts: _, rival: _, awaited_witnesses: _, unconfirmed: _, noters: _,
             forgets: _,

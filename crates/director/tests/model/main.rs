@@ -1,5 +1,6 @@
 //! The director's behaviour, in the seeded model world. All times are simulated.
 
+mod clients;
 mod congestion;
 mod copies;
 mod damage;

@@ -26,8 +26,14 @@ impl Moves {
         inquired: &mut [Inquired; 2],
         now: Time,
     ) -> bool {
-        [0, 1].map(|it| self.notes.has_inquired((callers[it], slot), &mut inquired[it], &self.ranking, now))
-            == [true; 2]
+        [0, 1].map(|it| {
+            self.notes.has_inquired(
+                (callers[it], slot),
+                &mut inquired[it],
+                &self.ranking.gateways.hashed,
+                now,
+            )
+        }) == [true; 2]
     }
 
     /// Due as that transaction starts. Returns the watches that it must take over.

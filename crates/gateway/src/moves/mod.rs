@@ -10,6 +10,7 @@
 mod applications;
 mod barriers;
 mod fences;
+mod former_places;
 mod in_use;
 mod letter;
 mod lost_watches;
@@ -26,9 +27,11 @@ mod watches;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ebb_protocol::Time;
+use ebb_protocol::clients::{ClientTable, Clients, Place};
 use ebb_protocol::format::Features;
 
 use self::applications::Applications;
@@ -56,7 +59,7 @@ use self::tickets::Tickets;
 pub(crate) use self::tickets::{Admission, Entrant, KEPT_FOR as TICKETS_KEPT_FOR, Loan, Way};
 use self::watches::Watches;
 pub(crate) use self::watches::{Cleared, OpenWatch, REMEMBERED_FOR};
-use crate::ranking::{Ranking, Source};
+use crate::ranking::{Homes, Source};
 
 /// While requests wait.
 const STEP: Duration = Duration::from_millis(1);
@@ -71,8 +74,8 @@ pub struct Moves {
     pub features: Features,
     /// Maps can name this gateway.
     is_a_hosts: bool,
-    ranking: Ranking,
-    /// The gateways that a map of any age may name, the latest first.
+    ranking: Homes,
+    /// The gateways that a map of any age may name by its hash, the latest first.
     once_ranked: Vec<SocketAddr>,
     pub(crate) predecessors: Predecessors,
     pub(crate) barriers: Barriers,
@@ -97,6 +100,8 @@ pub struct Moves {
     introduce_at: Option<Time>,
     /// A hand-over makes its own introductions.
     is_handing_over: bool,
+    /// The table has moved some of its clients, and their next gateways know that.
+    is_to_hand_on: bool,
     /// Of the latest one.
     pub(crate) hand_over_began: Time,
     is_asked_to_spread: bool,
@@ -110,7 +115,7 @@ pub struct Moves {
 pub struct Errands {
     pub letters: Vec<Letter>,
     pub barriers: Vec<Barrier>,
-    /// Requests wait until a client that belongs elsewhere is handed over.
+    /// The table has moved a client, or requests wait until one that belongs elsewhere is handed over.
     pub must_spread: bool,
 }
 
@@ -121,7 +126,7 @@ impl Moves {
             myself,
             features: features.clone(),
             is_a_hosts,
-            ranking: Ranking::default(),
+            ranking: Homes::default(),
             once_ranked: Vec::new(),
             predecessors: Predecessors::default(),
             barriers: Barriers::new(myself, first_number.into()),
@@ -141,6 +146,7 @@ impl Moves {
             replica_readers: BTreeMap::new(),
             introduce_at: None,
             is_handing_over: false,
+            is_to_hand_on: false,
             hand_over_began: Time::ZERO,
             is_asked_to_spread: false,
             is_cut_off: false,
@@ -148,21 +154,45 @@ impl Moves {
         }
     }
 
-    pub fn set_ranking(&mut self, ranking: Ranking, alive: BTreeSet<SocketAddr>, now: Time) {
-        let ranked = BTreeSet::from_iter(ranking.candidates.iter().map(|it| it.gateway));
+    pub fn set_ranking(&mut self, homes: impl Into<Homes>, alive: BTreeSet<SocketAddr>, now: Time) {
+        let Homes { gateways: old, table } = std::mem::replace(&mut self.ranking, homes.into());
+        let new = &self.ranking.gateways;
+        let ranked = BTreeSet::from_iter(new.hashed.candidates.iter().map(|it| it.gateway));
         self.once_ranked.retain(|it| !ranked.contains(it));
         self.once_ranked.splice(..0, ranked);
         self.once_ranked.truncate(MOST_ONCE_RANKED);
-        let old = std::mem::replace(&mut self.ranking, ranking);
-        if old.candidates.is_empty() {
+        if old.hashed.candidates.is_empty() || old.hashed != new.hashed {
             self.notes.note_change(now);
         }
+        self.notes.set_others(&alive);
         // One that has just started takes it that it was away.
-        let old = if old.candidates.is_empty() { self.ranking.clone().without(self.myself) } else { old };
-        let has_changed = old != self.ranking;
+        let old = if old.hashed.candidates.is_empty() { new.clone().without(self.myself) } else { old };
+        let has_changed = old != *new;
         self.predecessors.note_change(has_changed.then_some(old), alive, now);
         if has_changed {
-            self.introduce_all(now);
+            self.introduce(|_| true, now);
+        }
+        if !Arc::ptr_eq(&table, &self.ranking.table) {
+            self.follow_table(&table, now);
+        }
+    }
+
+    fn follow_table(&mut self, old: &ClientTable, now: Time) {
+        let changes = self.ranking.table.changes_since(old).places;
+        self.predecessors.former_places.note_changes(old, &changes, now);
+        let is_from_here = |place: Option<&Place>| {
+            place.is_some_and(|it| self.ranking.gateways.of(it.former) == Some(self.myself))
+        };
+        self.is_to_hand_on |=
+            changes.iter().any(|(it, new)| is_from_here(old.places.get(it)) && !is_from_here(new.as_ref()));
+        // Most changes are new addresses, which concern no other.
+        if changes.iter().any(|(it, _)| old.places.contains_key(it)) {
+            return self.introduce(|_| true, now);
+        }
+        let added = BTreeSet::from_iter(changes.into_iter().map(|(it, _)| it));
+        let is_added = |it| added.contains(&Clients::at(it)) || added.contains(&Clients::group_of(it));
+        if self.in_use.keys().copied().chain(self.watches.sources()).any(is_added) {
+            self.introduce(is_added, now);
         }
     }
 
@@ -171,13 +201,16 @@ impl Moves {
             self.hand_over_began = now;
         }
         self.is_handing_over = is_handing_over;
-        self.introduce_all(now);
+        self.notes.note_change(now);
+        self.introduce(|_| true, now);
     }
 
-    fn introduce_all(&mut self, now: Time) {
+    fn introduce(&mut self, is_concerned: impl Fn(Source) -> bool, now: Time) {
         self.watches.note_change(now);
-        self.notes.note_change(now);
-        self.in_use.values_mut().for_each(|(_, due)| *due = now);
+        self.in_use
+            .iter_mut()
+            .filter(|(client, _)| is_concerned(**client))
+            .for_each(|(_, (_, due))| *due = now);
         self.introduce_at = (!self.in_use.is_empty()).then_some(now);
     }
 
@@ -204,7 +237,7 @@ impl Moves {
     }
 
     pub fn predecessors(&self, client: Source, now: Time) -> BTreeMap<SocketAddr, Tie> {
-        self.predecessors.of(client, now)
+        self.predecessors.of(client, &self.ranking, now)
     }
 
     /// The gateways from which an ioredis at that address is moving. It would end its connections to them and to its
@@ -263,7 +296,7 @@ impl Moves {
         }
         let mut sources = self.predecessors(client, now);
         let home = if is_new { self.ranking.choose(client).gateway } else { None };
-        for gateway in self.predecessors.perhaps_frozen(client, now).chain(home) {
+        for gateway in self.predecessors.perhaps_frozen(client, &self.ranking, now).chain(home) {
             sources.entry(gateway).or_insert(Tie::Serving);
         }
         sources.retain(|gateway, tie| *gateway != self.myself && *tie != Tie::Done);
@@ -295,8 +328,15 @@ impl Moves {
     pub fn copies(&self, letters: &[Letter]) -> Vec<Letter> {
         let mut copies = Vec::new();
         for alike in letters.chunk_by(|one, other| one.message == other.message) {
-            let others = self.once_ranked.iter().filter(|to| alike.iter().all(|letter| letter.to != **to));
-            copies.extend(others.map(|&to| Letter { to, ..alike[0].clone() }));
+            let mut known = BTreeSet::from_iter(self.once_ranked.iter().copied());
+            if let Message::Introduction { client, .. } = alike[0].message {
+                let places = self.predecessors.former_places.of(client).filter_map(|(place, _)| place);
+                let members =
+                    places.chain([self.ranking.place(client)]).flat_map(|it| [it.gateway, it.standby]);
+                known.extend(members.filter_map(|member| self.ranking.gateways.of(member)));
+            }
+            let others = known.into_iter().filter(|to| alike.iter().all(|letter| letter.to != *to));
+            copies.extend(others.map(|to| Letter { to, ..alike[0].clone() }));
         }
         copies
     }
@@ -390,7 +430,7 @@ impl Moves {
     pub fn note_death(&mut self, gateway: SocketAddr, now: Time) {
         self.predecessors.note_death(gateway, now);
         self.notes.note_death(gateway);
-        self.ranking = std::mem::take(&mut self.ranking).without(gateway);
+        self.ranking.gateways = std::mem::take(&mut self.ranking.gateways).without(gateway);
     }
 
     /// How soon the next step is due.
@@ -399,6 +439,7 @@ impl Moves {
             || self.pilots.is_busy()
             || self.applications.is_busy()
             || self.is_asked_to_spread
+            || self.is_to_hand_on && self.may_begin_a_spread()
             || !self.answers.is_empty();
         is_busy.then_some(STEP).or(self
             .introduce_at
@@ -451,11 +492,14 @@ impl Moves {
         }
         let mut letters = self.prepare(letters, now);
         letters.extend(self.report_watches(now));
-        let notes = self.notes.step(&self.ranking, now).into_iter();
+        let notes = self.notes.step(&self.ranking.gateways.hashed, now).into_iter();
         letters.extend(notes.map(|(to, message)| Letter { from, to, message: Message::Notes(message) }));
-        let is_asked = std::mem::take(&mut self.is_asked_to_spread);
-        let must_spread =
-            (self.barriers.has_held_one_up(now) || is_asked) && !(self.is_handing_over || self.is_divided);
+        let is_asked = std::mem::take(&mut self.is_asked_to_spread) | self.barriers.has_held_one_up(now);
+        let must_spread = self.may_begin_a_spread() && (std::mem::take(&mut self.is_to_hand_on) || is_asked);
         Errands { letters, barriers: std::mem::take(&mut self.barriers.fresh), must_spread }
+    }
+
+    fn may_begin_a_spread(&self) -> bool {
+        !(self.is_handing_over || self.is_divided)
     }
 }

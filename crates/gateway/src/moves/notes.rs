@@ -361,6 +361,10 @@ impl Notes {
         self.rankings.has_had_a_map = true;
     }
 
+    pub(super) fn set_others(&mut self, gateways: &BTreeSet<SocketAddr>) {
+        self.rankings.others.clone_from(gateways);
+    }
+
     pub(super) fn note_change(&mut self, now: Time) {
         (self.ranking_number, self.repeat_at, self.due) = (self.ranking_number + 1, now, Some(now));
     }

@@ -8,9 +8,10 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use serde::{Deserialize, Serialize};
 
+use super::former_places::FormerPlaces;
 use super::letter::Tie;
 use crate::connection::FREEZE;
-use crate::ranking::{Ranking, Source};
+use crate::ranking::{Gateways, Homes, Source};
 
 pub const INTRODUCE_EVERY: Duration = Duration::from_secs(2);
 /// An introduction is repeated while it holds, so one that is older is from a gateway that is done or dead.
@@ -37,7 +38,8 @@ pub struct Predecessors {
     without_stopovers: BTreeSet<(Source, SocketAddr)>,
     swept_at: Time,
     /// Each with when it was replaced.
-    earlier: VecDeque<(Ranking, Time)>,
+    earlier: VecDeque<(Gateways, Time)>,
+    pub(super) former_places: FormerPlaces,
     alive: BTreeSet<SocketAddr>,
     /// Those that have refused a connection, with when.
     dead: BTreeMap<SocketAddr, Time>,
@@ -87,7 +89,7 @@ impl Predecessors {
         }
     }
 
-    pub fn note_change(&mut self, replaced: Option<Ranking>, alive: BTreeSet<SocketAddr>, now: Time) {
+    pub fn note_change(&mut self, replaced: Option<Gateways>, alive: BTreeSet<SocketAddr>, now: Time) {
         self.earlier.retain(|(_, at)| now < *at + TO_SETTLE);
         self.earlier.extend(replaced.map(|ranking| (ranking, now)));
         self.dead.retain(|it, at| now < *at + TO_SETTLE && !alive.contains(it));
@@ -106,25 +108,54 @@ impl Predecessors {
     }
 
     /// Those that have introduced it, and those that had it a moment ago and may not have heard of the change.
-    pub fn of(&self, client: Source, now: Time) -> BTreeMap<SocketAddr, Tie> {
-        let ranked =
-            self.lately_ranked(client, now).filter(|it| self.alive.contains(it)).map(|it| (it, Tie::Serving));
+    pub fn of(&self, client: Source, homes: &Homes, now: Time) -> BTreeMap<SocketAddr, Tie> {
+        // A new address has hardly been at the gateway of its hash, and its maps mustn't name a node that it never uses.
+        let ranked = self.lately_ranked(client, homes, false, now).into_iter();
+        let ranked = ranked.filter(|it| self.alive.contains(it)).map(|it| (it, Tie::Serving));
         let introduced = self.introduced.get(&client).into_iter().flatten();
         let current = introduced.filter(|(_, (_, at))| now < *at + LASTS);
         ranked.chain(current.map(|(from, (tie, _))| (*from, *tie))).collect()
     }
 
     /// Those that would still start its requests if they have only stood still, and woke now. No map should name them.
-    pub fn perhaps_frozen(&self, client: Source, now: Time) -> impl Iterator<Item = SocketAddr> {
+    pub fn perhaps_frozen(
+        &self,
+        client: Source,
+        homes: &Homes,
+        now: Time,
+    ) -> impl Iterator<Item = SocketAddr> {
         let introduced = self.introduced.get(&client).into_iter().flatten();
         let lapsed = introduced.filter(move |(_, (tie, at))| *tie != Tie::Done && now < *at + HEEDED_FOR);
-        self.lately_ranked(client, now)
+        self.lately_ranked(client, homes, true, now)
+            .into_iter()
             .filter(|it| !self.dead.contains_key(it))
             .chain(lapsed.map(|(from, _)| *from))
     }
 
-    fn lately_ranked(&self, client: Source, now: Time) -> impl Iterator<Item = SocketAddr> {
-        let recent = self.earlier.iter().filter(move |(_, at)| now < *at + TO_SETTLE);
-        recent.filter_map(move |(ranking, _)| ranking.choose(client).gateway)
+    /// News of gateways and of the table come apart, so another gateway may have any recent pair of them.
+    fn lately_ranked(
+        &self,
+        client: Source,
+        homes: &Homes,
+        counts_no_entry: bool,
+        now: Time,
+    ) -> Vec<SocketAddr> {
+        let (place, is_recent) = (homes.place(client), |at: Time| now < at + TO_SETTLE);
+        let replaced = self
+            .former_places
+            .of(client)
+            .filter(|(it, at)| is_recent(*at) && (counts_no_entry || it.is_some()));
+        let replaced = Vec::from_iter(replaced.map(|(it, _)| it.unwrap_or_default()));
+        let mut ranked = Vec::new();
+        for (gateways, _) in self.earlier.iter().filter(|(_, at)| is_recent(*at)) {
+            ranked.extend(
+                replaced.iter().chain([&place]).filter_map(|it| gateways.choose(client, *it).gateway),
+            );
+        }
+        let home = || homes.gateways.choose(client, place).gateway;
+        let by_the_table = replaced.iter().map(|it| homes.gateways.choose(client, *it).gateway);
+        let formers = replaced.iter().chain([&place]).map(|it| homes.gateways.of(it.former));
+        ranked.extend(by_the_table.chain(formers).flatten().filter(|it| Some(*it) != home()));
+        ranked
     }
 }

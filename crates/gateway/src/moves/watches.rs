@@ -154,6 +154,10 @@ impl Watches {
         heard
     }
 
+    pub(super) fn sources(&self) -> impl Iterator<Item = Source> {
+        self.own.keys().map(|id| id.caller.source).chain(self.heard.keys().copied())
+    }
+
     /// Clients may now go to gateways that have heard nothing.
     pub(super) fn note_change(&mut self, now: Time) {
         self.ranking_number += 1;

@@ -13,6 +13,7 @@ use super::service::Service;
 use super::slot_map::Viewer;
 use super::spill::Spill;
 use super::tcp::{ClientSocket, Stage};
+use super::usage::Counter;
 use crate::block::SidePort;
 use crate::connection::{Backend, Charge, Connection, KeptReplies, stops_over};
 use crate::forward::{ClientId, Patience, Submission, Tag};
@@ -32,6 +33,8 @@ pub struct Client {
     /// When the event loop will next review it.
     pub alarm: Option<Time>,
     pub spill: Option<Spill>,
+    /// From when it has logged in, and has stopped waiting for its place.
+    requests: Option<Counter>,
 }
 
 impl Client {
@@ -55,7 +58,32 @@ impl Client {
             is_waiting: false,
             alarm: None,
             spill: None,
+            requests: None,
         }
+    }
+
+    pub fn follows_maps(&self) -> bool {
+        self.connection.is_admitted
+            && self.connection.follows_redirects()
+            && self.connection.session().user() != ebb_protocol::users::GATEWAY_USER
+    }
+
+    /// Any map that a new address were shown before it has its entry could name another gateway than its next map.
+    pub fn awaits_its_place(&mut self, service: &Service) -> bool {
+        if self.requests.is_some() || !self.connection.is_admitted {
+            return false;
+        }
+        let Service { contacts, map, is_cut_off, .. } = service;
+        let follows_maps = self.follows_maps();
+        if follows_maps
+            && map.lacks_an_entry(self.source)
+            && !is_cut_off
+            && contacts.unplaced.must_wait(self.source)
+        {
+            return true;
+        }
+        self.requests = Some(contacts.count_requests(follows_maps.then_some(self.source)));
+        false
     }
 
     pub fn lacks_tls(&self, users: &ebb_protocol::users::Users) -> bool {
@@ -89,7 +117,9 @@ impl Client {
         let side_port = self.connection.side_port.filter(|_| !stops_over(self.connection.session()));
         let is_at_the_unlisted_port = self.connection.side_port == Some(SidePort::UNLISTED);
         let mut backend = Served { service, id, source: self.source, side_port, is_at_the_unlisted_port };
+        let before = backend.service.metrics.requests;
         self.connection.start_requests(&mut backend, burst, most_steps, now);
+        self.requests.iter().for_each(|it| it.add(service.metrics.requests - before));
     }
 }
 

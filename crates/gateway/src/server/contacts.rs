@@ -14,7 +14,7 @@ use futures::{FutureExt, TryFutureExt};
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
-use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::detours::{self, DETOUR_LASTS, LateAnswers};
@@ -24,6 +24,7 @@ use super::post::Post;
 use super::probe::Sightings;
 use super::spill::Spills;
 use super::statistics::Statistics;
+use super::usage::{ClusterRates, Counter, Rates, Unplaced};
 use super::view::{KeyCount, News, Outlook, Question, ViewChanges};
 use super::{Access, Event, Gateway, Limits, Members, Role};
 use crate::connection::KeptReplies;
@@ -42,11 +43,16 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 pub struct Dials {
     under_way: Semaphore,
     pub links: Arc<Semaphore>,
+    pub rates: ClusterRates,
 }
 
 impl Dials {
     pub fn new(limits: Limits) -> Self {
-        Self { under_way: Semaphore::new(limits.dials), links: Arc::new(Semaphore::new(limits.links)) }
+        Self {
+            under_way: Semaphore::new(limits.dials),
+            links: Arc::new(Semaphore::new(limits.links)),
+            rates: ClusterRates::default(),
+        }
     }
 }
 
@@ -60,6 +66,10 @@ pub struct Contacts {
     pub asked: watch::Sender<Asked>,
     pub post: Post,
     pub sightings: Sightings,
+    pub rates: Rates,
+    pub unplaced: Unplaced,
+    /// The coordinators are waiting for its next report of its clients.
+    pub report_is_due: Notify,
     pub dials: Arc<Dials>,
     pub spills: Arc<Spills>,
     pub handshakes: Arc<Handshakes>,
@@ -91,6 +101,8 @@ pub struct Asked {
     pub is_closed: bool,
     pub seals: u64,
     pub spreads: u64,
+    /// Those of `spreads` that a person has asked for.
+    pub rebalances: u64,
     /// The latest of `seals` that is complete.
     pub sealed: Option<u64>,
     /// How many of `spreads` have ended.
@@ -161,6 +173,9 @@ impl Contacts {
             is_leaving: watch::Sender::new(false),
             asked: watch::Sender::default(),
             sightings: Sightings::default(),
+            rates: Rates::default(),
+            unplaced: Unplaced::default(),
+            report_is_due: Notify::new(),
             dials: gateway.dials.clone(),
             spills: gateway.spills.clone(),
             handshakes: gateway.handshakes.clone(),
@@ -182,10 +197,23 @@ impl Contacts {
     pub fn revise(&self, change: impl FnOnce(&mut Outlook)) {
         self.outlook.send_modify(|outlook| {
             change(outlook);
-            let (ranking, alive) = (outlook.ranking(self.address), outlook.gateways(self.address));
-            self.post.moves(|moves, now| moves.set_ranking(ranking, alive, now));
+            let (homes, alive) = (outlook.homes(self.address), outlook.gateways(self.address));
+            self.post.moves(|moves, now| moves.set_ranking(homes, alive, now));
         });
         self.loops.in_use().for_each(|id| self.loops.tell(id, Event::News));
+    }
+
+    /// Only a host's gateway measures its clients. `None` stands for those that follow no map.
+    pub fn count_requests(&self, source: Option<crate::ranking::Source>) -> Counter {
+        if self.role != Role::Host {
+            return Counter::default();
+        }
+        let (is_first, counter) = (self.rates.is_empty(), self.rates.counter(source));
+        // With no member and no client, it has stopped measuring.
+        if is_first && self.members.borrow().local.is_empty() {
+            self.report_is_due.notify_one();
+        }
+        counter
     }
 
     pub fn place(&self) -> super::loops::Placement {

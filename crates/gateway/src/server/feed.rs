@@ -7,7 +7,10 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use ebb_net::NetError;
 use ebb_protocol::MemberId;
+use ebb_protocol::clients::{ClientNews, ClientTable, REPEAT_USAGE_EVERY, TableChanges, Usage};
+use ebb_protocol::format::{Feature, Features};
 use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::metrics::GatewayMetrics;
 use futures::StreamExt;
@@ -18,7 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep, timeout, timeout_at};
 
 use super::contacts::{Contacts, Line};
-use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question, View, Welcome};
+use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question, View, ViewChanges, Welcome};
 use super::{Role, probe};
 
 /// A source that overstays its poll by this long is dropped. It may be the member whose shards are about to move.
@@ -38,22 +41,54 @@ const LONGEST_GAP_BETWEEN_OTHERS: Duration = Duration::from_secs(2);
 const ASKED_AT_ONCE: usize = 8;
 /// A gateway goes through every member at each change, so a large cluster's are asked for less often.
 const VIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(50);
+/// A member drops what it is told while it has no session with the coordinators.
+const REPEAT_UNPLACED_EVERY: Duration = Duration::from_millis(100);
+/// A line for new addresses is closed once none has come for this long.
+const UNPLACED_LINE_LASTS: Duration = Duration::from_secs(30);
 
 pub async fn run(contacts: Arc<Contacts>) {
-    let follower = Follower { contacts: &contacts, latest: Mutex::default() };
-    tokio::join!(follower.run(), probe::run(&contacts), check_in_with_local_members(&contacts));
+    let follower = Follower { contacts: &contacts, latest: Mutex::default(), member: Mutex::default() };
+    tokio::join!(
+        follower.run(),
+        follower.report_unplaced(),
+        probe::run(&contacts),
+        check_in_with_local_members(&contacts)
+    );
 }
 
+fn has_a_table(contacts: &Contacts) -> bool {
+    Features::of_process().has(Feature::ClientTable)
+        && matches!(contacts.role, Role::Host | Role::Endpoint | Role::Member(_))
+}
+
+/// A member's id, and where the map has it.
+type Whereabouts = (MemberId, Option<SocketAddr>);
+
 struct Source {
+    member: Whereabouts,
     line: Line,
-    /// As it has told it.
+    /// As it has told them.
     view: View,
+    clients: Arc<ClientTable>,
     is_cut_off: bool,
+}
+
+impl Source {
+    async fn ask(&mut self, contacts: &Contacts) -> Result<News, NetError> {
+        let (news, clients): (News<ViewChanges>, Option<TableChanges>) = match has_a_table(contacts) {
+            true => self.line.ask(&Question::MapAndClients).await?,
+            false => (self.line.ask(&Question::Map).await?, None),
+        };
+        clients.inspect(|changes| Arc::make_mut(&mut self.clients).apply(changes));
+        Ok(self.view.follow(news))
+    }
 }
 
 struct Follower<'a> {
     contacts: &'a Contacts,
     latest: Mutex<Latest>,
+    /// The one that is being followed.
+    member: Mutex<Option<Whereabouts>>,
 }
 
 impl Follower<'_> {
@@ -76,25 +111,25 @@ impl Follower<'_> {
         if let Ok(source) = timeout(STALE_AFTER, &mut search).await {
             return source;
         }
-        self.pass_on(News { lineage: 0, is_cut_off: true, view: None });
+        self.contacts.revise(|outlook| outlook.is_cut_off = true);
         search.await
     }
 
     /// Returns when the source gains or loses the coordinators, or with `None` when it fails.
     async fn follow(&self, source: &mut Source) -> Option<()> {
         let mut grace = SOURCE_GRACE;
+        *self.member() = Some(source.member);
         loop {
             let due = Instant::now() + LONGEST_POLL;
-            let news = timeout_at(due + grace, source.line.ask(&Question::Map)).await.ok()?.ok()?;
+            let news = timeout_at(due + grace, source.ask(self.contacts)).await.ok()?.ok()?;
             if let Some(late) = Instant::now().checked_duration_since(due) {
                 grace = (grace * 7 / 8).max(late * GRACE_PER_LATENESS).clamp(LEAST_GRACE, SOURCE_GRACE);
             }
-            let news = source.view.follow(news);
             let news = self.latest().take_in(news);
             let was_cut_off = std::mem::replace(&mut source.is_cut_off, news.is_cut_off);
             let gap = news.view.as_ref().map(|view| VIEW_GAP_PER_MEMBER * view.members.len() as u32);
-            if gap.is_some() || was_cut_off != source.is_cut_off {
-                self.pass_on(news);
+            if gap.is_some() || was_cut_off != source.is_cut_off || self.has_a_later_table(source) {
+                self.pass_on(news, source);
             }
             if was_cut_off != source.is_cut_off {
                 return Some(());
@@ -109,8 +144,53 @@ impl Follower<'_> {
         self.latest.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn pass_on(&self, news: News) {
-        self.contacts.revise(|outlook| outlook.hear(news));
+    fn member(&self) -> MutexGuard<'_, Option<Whereabouts>> {
+        self.member.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn has_a_later_table(&self, source: &Source) -> bool {
+        source.clients.version > self.contacts.outlook.borrow().clients.version
+    }
+
+    fn pass_on(&self, news: News, source: &Source) {
+        let has_a_later_table = self.has_a_later_table(source);
+        self.contacts.revise(|outlook| {
+            outlook.hear(news);
+            if has_a_later_table {
+                outlook.clients = source.clients.clone();
+            }
+        });
+        if has_a_later_table && source.clients.places.values().any(|place| place.former.is_some()) {
+            self.contacts.report_is_due.notify_one();
+        }
+    }
+
+    /// It takes a line of its own, since the source's is waiting for news.
+    async fn report_unplaced(&self) {
+        let (contacts, mut open) = (self.contacts, None::<(Whereabouts, Line)>);
+        loop {
+            let table = contacts.outlook.borrow().clients.clone();
+            let (waiting, member) = (contacts.unplaced.waiting(&table), *self.member());
+            let Some(member) = member.filter(|_| !waiting.is_empty()) else {
+                if open.is_none() {
+                    contacts.unplaced.has_come.notified().await;
+                } else if timeout(UNPLACED_LINE_LASTS, contacts.unplaced.has_come.notified()).await.is_err() {
+                    open = None;
+                }
+                continue;
+            };
+            let report = async {
+                let mut line = match open.take().filter(|(to, _)| *to == member) {
+                    Some((_, line)) => line,
+                    None => contacts.open_line(member.0, member.1).await?,
+                };
+                line.ask::<()>(&Question::Clients(ClientNews::Unplaced(waiting))).await.ok()?;
+                Some((member, line))
+            };
+            open = timeout(SOURCE_GRACE, report).await.ok().flatten();
+            sleep(FIRST_PAUSE).await;
+            let _ = timeout(REPEAT_UNPLACED_EVERY, contacts.unplaced.has_come.notified()).await;
+        }
     }
 
     /// Asks one member after another, ever more slowly, without waiting for those that are slow to answer.
@@ -136,29 +216,28 @@ impl Follower<'_> {
             pause = LONGEST_PAUSE.min(pause * 3 / 2);
             loop {
                 tokio::select! {
-                                    Some(attempt) = attempts.next() => {
-                                        if let Some((line, news)) = attempt {
-                let view = news.view.clone().unwrap_or_default();
-                                            let news = self.latest().take_in(news);
-                                            let source = Source { line, view, is_cut_off: news.is_cut_off };
-                                            self.pass_on(news);
-                                            if !(needs_coordinators && source.is_cut_off) {
-                                                return source;
-                                            }
-                                        }
-                                    }
-                                    Ok(()) = members.changed(), if pause > 4 * FIRST_PAUSE => {
-                                        (untried, pause) = (Vec::new(), FIRST_PAUSE);
-                                        break;
-                                    }
-                                    () = &mut next => break,
-                                }
+                    Some(attempt) = attempts.next() => {
+                        if let Some((mut source, news)) = attempt {
+                            let news = self.latest().take_in(news);
+                            source.is_cut_off = news.is_cut_off;
+                            self.pass_on(news, &source);
+                            if !(needs_coordinators && source.is_cut_off) {
+                                return source;
+                            }
+                        }
+                    }
+                    Ok(()) = members.changed(), if pause > 4 * FIRST_PAUSE => {
+                        (untried, pause) = (Vec::new(), FIRST_PAUSE);
+                        break;
+                    }
+                    () = &mut next => break,
+                }
             }
         }
     }
 
     /// The last is to be asked first. One local member comes before the rest, in case they are all in one trouble.
-    fn candidates(&self) -> Vec<(MemberId, Option<SocketAddr>)> {
+    fn candidates(&self) -> Vec<Whereabouts> {
         let members = self.contacts.members.borrow();
         let mut all: BTreeMap<_, _> = members.addresses.keys().map(|member| (*member, None)).collect();
         if !matches!(self.contacts.role, Role::Member(_)) {
@@ -172,14 +251,22 @@ impl Follower<'_> {
         all
     }
 
-    async fn greet(&self, (member, mapped): (MemberId, Option<SocketAddr>)) -> Option<(Line, News)> {
-        let mut line = self.contacts.open_line(member, mapped).await?;
-        let news = timeout(FIRST_ANSWER_WITHIN, line.ask(&Question::Map)).await.ok()?.ok()?;
+    async fn greet(&self, (member, mapped): Whereabouts) -> Option<(Source, News)> {
+        let line = self.contacts.open_line(member, mapped).await?;
+        let (view, clients) = Default::default();
+        let mut source = Source { member: (member, mapped), line, view, clients, is_cut_off: false };
+        let news = timeout(FIRST_ANSWER_WITHIN, source.ask(self.contacts)).await.ok()?.ok()?;
         if !self.contacts.members.borrow().local.contains(&member) {
             self.contacts.sightings.note_member_of_another_host();
         }
-        Some((line, View::default().follow(news)))
+        Some((source, news))
     }
+}
+
+#[derive(Clone, Default)]
+struct Pulse {
+    metrics: GatewayMetrics,
+    usage: Option<Arc<Usage>>,
 }
 
 /// The figures come from the event loops, so a gateway with one that is stuck falls silent.
@@ -187,7 +274,8 @@ async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
     if contacts.role != Role::Host {
         return;
     }
-    let (mut members, pulse) = (contacts.members.clone(), watch::Sender::new(GatewayMetrics::default()));
+    let (mut members, pulse) = (contacts.members.clone(), watch::Sender::new(Pulse::default()));
+    let mut measured_at = Instant::now();
     let (mut tasks, mut checked_in, mut beat) = (JoinSet::new(), BTreeMap::new(), interval(CHECK_IN_EVERY));
     beat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let slow_spells = watch::Sender::new(BTreeMap::<MemberId, Range<Instant>>::new());
@@ -208,9 +296,14 @@ async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
                 checked_in.extract_if(.., |member, _| !local.contains(member)).for_each(|(_, task)| task.abort());
             }
             Some(_) = tasks.join_next() => {}
-            _ = beat.tick(), if !checked_in.is_empty() => {
+            () = contacts.report_is_due.notified() => beat.reset_immediately(),
+            _ = beat.tick(), if !(checked_in.is_empty() && contacts.rates.is_empty()) => {
                 if let Some(metrics) = contacts.loops.measure().await {
-                    pulse.send_replace(metrics);
+                    let span = std::mem::replace(&mut measured_at, Instant::now()).elapsed();
+                    let table = contacts.outlook.borrow().clients.clone();
+                    let usage = contacts.rates.measure(span, &table, contacts.access.cluster, &contacts.dials.rates);
+                    let usage = Usage { min_members: members.borrow().min_members, ..usage };
+                    pulse.send_replace(Pulse { metrics, usage: has_a_table(contacts).then(|| usage.into()) });
                 }
             }
         }
@@ -220,16 +313,18 @@ async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
 async fn check_in(
     contacts: Arc<Contacts>,
     member: MemberId,
-    mut pulse: watch::Receiver<GatewayMetrics>,
+    mut pulse: watch::Receiver<Pulse>,
     slow_spells: watch::Sender<BTreeMap<MemberId, Range<Instant>>>,
 ) {
     let (mut members, mut pause) = (contacts.members.clone(), FIRST_PAUSE);
-    let mut leaving = contacts.is_leaving.subscribe();
+    let (mut leaving, mut rebalances) = (contacts.is_leaving.subscribe(), contacts.asked.borrow().rebalances);
     loop {
         let address = members.borrow_and_update().addresses.get(&member).copied();
         if let Some(mut line) = contacts.open_line(member, None).await {
+            let mut reported = None::<(Arc<Usage>, Instant)>;
             loop {
-                let (metrics, is_leaving) = (*pulse.borrow_and_update(), *leaving.borrow_and_update());
+                let (Pulse { metrics, usage }, is_leaving) =
+                    (pulse.borrow_and_update().clone(), *leaving.borrow_and_update());
                 let address =
                     GatewayAddress { main: contacts.address, has_side_ports: contacts.has_side_ports };
                 let question = Question::CheckIn { address, metrics, is_leaving };
@@ -240,9 +335,22 @@ async fn check_in(
                     false => _ = spells.remove(&member),
                 });
                 let unreachable = contacts.unreachable.borrow().clone();
-                if !unreachable.is_empty()
-                    && line.ask::<()>(&Question::Unreachable(unreachable)).await.is_err()
-                {
+                let mut reports =
+                    Vec::from_iter((!unreachable.is_empty()).then_some(Question::Unreachable(unreachable)));
+                if let Some(usage) = usage {
+                    if reported
+                        .as_ref()
+                        .is_none_or(|(it, at)| *it != usage || now >= *at + REPEAT_USAGE_EVERY)
+                    {
+                        reports.push(Question::Clients(ClientNews::Usage(Usage::clone(&usage))));
+                        reported = Some((usage, now));
+                    }
+                    let asked = contacts.asked.borrow().rebalances;
+                    if std::mem::replace(&mut rebalances, asked) < asked {
+                        reports.push(Question::Clients(ClientNews::Rebalance));
+                    }
+                }
+                if tell(&mut line, reports).await.is_err() {
                     break;
                 }
                 pause = FIRST_PAUSE;
@@ -257,6 +365,13 @@ async fn check_in(
         let has_moved = timeout(jittered(pause), moved).await.is_ok_and(|moved| moved.is_ok());
         pause = if has_moved { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 3 / 2) };
     }
+}
+
+async fn tell(line: &mut Line, reports: Vec<Question>) -> Result<(), NetError> {
+    for report in reports {
+        line.ask::<()>(&report).await?;
+    }
+    Ok(())
 }
 
 fn jittered(pause: Duration) -> Duration {

@@ -55,12 +55,14 @@ async fn run_errands(contacts: Arc<Contacts>) {
 async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
     contacts.set_leaving(first.is_some());
     let (started, mut requests, mut spreads) = (Instant::now(), contacts.asked.subscribe(), 0);
-    let mut current = first.map(|first| (Purpose::Seal, first));
+    let (mut current, mut has_had_clients) = (first.map(|first| (Purpose::Seal, first)), false);
     loop {
         let asked = *requests.borrow_and_update();
         contacts.post.moves(|moves, _| moves.is_cut_off = asked.is_isolated || asked.is_slow);
         let spread = current.as_ref().filter(|(it, _)| *it == Purpose::Spread).map(|(_, work)| work);
-        let has_spread = spread.is_some_and(|work| work.may_end(started.elapsed()));
+        // One that has found nobody to move mustn't hold up the next.
+        let has_spread = spread
+            .is_some_and(|work| work.may_end(started.elapsed()) || work.is_complete() && !has_had_clients);
         let is_spreading =
             spread.is_some_and(|work| !has_spread || work.awaits_a_pool() && asked.spreads == spreads);
         if has_spread && is_spreading && asked.spread != spreads {
@@ -80,6 +82,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             info!("hand-over at {from}: {purpose:?}");
             contacts.post.moves(|moves, now| moves.set_handing_over(purpose.is_some(), now));
             contacts.set_leaving(asked.must_lose_its_clients());
+            has_had_clients = false;
             current = purpose.map(|it| (it, HandOver::new(it, number(), from, started.elapsed())));
         }
         let Some((purpose, work)) = &mut current else {
@@ -89,6 +92,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             continue;
         };
         let plan = work.plan();
+        has_had_clients |= !plan.has_no_clients();
         let Some(census) = contacts.census(plan.clone()).await else { return };
         contacts.post.moves(|moves, _| work.note_acknowledgements(moves));
         let letters = work.advance(census, started.elapsed());

@@ -27,6 +27,7 @@ mod spill;
 mod statistics;
 mod succession;
 mod tcp;
+mod usage;
 pub mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -84,6 +85,9 @@ pub struct Members {
     pub endpoint: Option<SocketAddr>,
     #[serde(default)]
     pub users: Users,
+    /// From the spec, for the coordinators, which place clients on the hosts that stay.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_members: Option<u32>,
 }
 
 /// Where one cluster's clients come in.
@@ -275,7 +279,11 @@ impl Service {
 
     /// Hands over the clients whose map would now name another gateway.
     pub fn spread_clients(&self) {
-        self.contacts.asked.send_modify(|asked| asked.spreads += u64::from(!asked.is_to_seal));
+        self.contacts.asked.send_modify(|asked| {
+            asked.spreads += u64::from(!asked.is_to_seal);
+            asked.rebalances += 1;
+        });
+        self.contacts.report_is_due.notify_one();
     }
 
     /// Takes a connection from this peer, of which nothing has been read. It waits while the event loop is behind.

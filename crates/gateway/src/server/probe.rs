@@ -110,7 +110,7 @@ struct Doubts {
 }
 
 impl Doubts {
-    fn of(outlook: &Outlook, myself: SocketAddr) -> Doubts {
+    fn of(outlook: &Outlook, myself: SocketAddr, is_the_endpoint: bool) -> Doubts {
         let view = &outlook.view;
         if !outlook.is_cut_off && view.members.iter().all(|member| member.is_up) {
             return Doubts::default();
@@ -118,6 +118,14 @@ impl Doubts {
         let seniors = view.by_seniority().into_iter().take(CLIENT_GATEWAYS).filter_map(gateway);
         let (mut ranked, mut doubtful) =
             (BTreeSet::from_iter(seniors), BTreeSet::from_iter(gateways(view, false)));
+        // A client asks only the endpoint and the nodes of its maps for its next map, and any senior may be one of those.
+        let is_in_all_maps = is_the_endpoint || ranked.contains(&myself);
+        for place in outlook.clients.places.values() {
+            let pair = [place.gateway, place.standby].map(|member| gateway(view.member(member?)?));
+            if is_in_all_maps || pair.contains(&Some(myself)) {
+                ranked.extend(pair.into_iter().flatten());
+            }
+        }
         gateways(view, true).for_each(|vouched| _ = doubtful.remove(&vouched));
         doubtful.extend(ranked.iter().filter(|_| outlook.is_cut_off));
         ranked.extend(outlook.ranking(myself).candidates.iter().map(|it| it.gateway));
@@ -132,8 +140,11 @@ pub async fn run(contacts: &Contacts) {
 /// A member says only that its gateway takes no clients. One that is merely slow is still worth listing, since the list
 /// goes into clients' settings, which outlast that.
 async fn find_slow_gateways(contacts: &Contacts) {
+    if contacts.role != Role::Endpoint {
+        return;
+    }
     let mut last_seen = BTreeMap::new();
-    while contacts.role == Role::Endpoint {
+    loop {
         sleep(PAUSE).await;
         let absent = {
             let view = &contacts.outlook.borrow().view;
@@ -158,8 +169,10 @@ async fn judge_doubtful_gateways(contacts: &Contacts) {
         named.extend(suspects.keys());
         let (doubts, is_cut_off) = {
             let outlook = contacts.outlook.borrow();
+            let mut doubts = Doubts::of(&outlook, contacts.address, contacts.role == Role::Endpoint);
+            doubts.ranked.extend(&named & &doubts.doubtful);
             named.retain(|it| gateways(&outlook.view, true).any(|vouched| vouched == *it));
-            (Doubts::of(&outlook, contacts.address), outlook.is_cut_off)
+            (doubts, outlook.is_cut_off)
         };
         named.retain(|it| !doubts.doubtful.contains(it) && *it != contacts.address);
         let is_known = has_had_clients || doubts.ranked.contains(&contacts.address) || alone_since.is_some();
@@ -247,7 +260,7 @@ mod tests {
             gateway: crate::server::view::Presence::At(address(id).into()),
         };
         let view = View { members: (1..=members).map(member).collect(), ..View::default() };
-        let doubts = Doubts::of(&Outlook { view, ..Outlook::default() }, address(2));
+        let doubts = Doubts::of(&Outlook { view, ..Outlook::default() }, address(2), false);
         let (mut verdicts, start) = (Verdicts::default(), Instant::now());
         let round = |number| {
             let due = verdicts.due(&doubts, audience, start + PAUSE * number);

@@ -52,7 +52,7 @@ pub struct Service {
     pub plan: Plan,
     pub users: Users,
     pub is_stopping: bool,
-    is_cut_off: bool,
+    pub is_cut_off: bool,
     pub in_loop: LoopId,
     outlook: watch::Receiver<Outlook>,
     /// Each `DBSIZE` waits for a count that began after it came, and one runs at a time.

@@ -15,7 +15,7 @@ use super::Role;
 use super::view::{MemberView, Outlook};
 use crate::block::SidePort;
 use crate::connection::{shares_replicas, stops_over};
-use crate::ranking::{Choice, Ranking, Source};
+use crate::ranking::{Choice, Homes, Source};
 
 /// Who is shown a map.
 #[derive(Clone, Copy)]
@@ -92,7 +92,7 @@ pub struct SlotMap {
     primaries: Vec<Option<MemberId>>,
     members: BTreeMap<MemberId, MemberView>,
     unfit: BTreeSet<SocketAddr>,
-    ranking: Ranking,
+    homes: Homes,
     gateways: BTreeSet<SocketAddr>,
     with_side_ports: BTreeSet<SocketAddr>,
     is_leaving: bool,
@@ -110,7 +110,7 @@ impl SlotMap {
             primaries: Vec::new(),
             members: BTreeMap::new(),
             unfit: BTreeSet::new(),
-            ranking: Ranking::default(),
+            homes: Homes::default(),
             gateways: BTreeSet::new(),
             with_side_ports: BTreeSet::new(),
             is_leaving: false,
@@ -127,25 +127,32 @@ impl SlotMap {
     pub fn update(&mut self, outlook: &Outlook) -> bool {
         let Outlook { ref view, ref unfit, is_ready, is_leaving, .. } = *outlook;
         let has_new_primary = self.primaries != view.primaries;
-        let has_same_gateways = (&self.unfit, self.is_leaving, self.ranking.endpoint)
+        let has_same_gateways = (&self.unfit, self.is_leaving, self.homes.gateways.hashed.endpoint)
             == (unfit, is_leaving, outlook.endpoint)
+            && self.homes.table.is_open() == outlook.clients.is_open()
             && self.members.values().eq(&view.members);
         (self.version, self.sharding) = (view.version, view.sharding);
         (self.is_ready, self.is_leaving) = (is_ready, is_leaving);
         self.primaries.clone_from(&view.primaries);
+        self.homes.table = outlook.clients.clone();
         if has_same_gateways {
             return has_new_primary;
         }
         self.unfit.clone_from(unfit);
         self.with_side_ports.clone_from(&outlook.with_side_ports);
         self.members = view.members.iter().map(|member| (member.id, *member)).collect();
-        (self.ranking, self.gateways) = (outlook.ranking(self.myself), outlook.gateways(self.myself));
+        (self.homes, self.gateways) = (outlook.homes(self.myself), outlook.gateways(self.myself));
         has_new_primary
     }
 
     /// Where clients at this address belong. It is never this gateway while that is leaving.
     pub fn gateway_for(&self, source: Source) -> Option<SocketAddr> {
-        self.ranking.choose(source).gateway
+        self.homes.choose(source).gateway
+    }
+
+    /// Whether the coordinators have yet to say where clients at this address belong.
+    pub fn lacks_an_entry(&self, source: Source) -> bool {
+        self.homes.table.is_open() && self.homes.table.entry_for(source).is_none()
     }
 
     /// `spares` are named as standbys too.
@@ -153,7 +160,7 @@ impl SlotMap {
         let myself = self.myself;
         let Choice { gateway, standby, last, endpoint } = match viewer.fallback {
             Fallback::Nothing => Choice::default(),
-            _ => self.ranking.choose(viewer.source),
+            _ => self.homes.choose(viewer.source),
         };
         let primary = gateway.unwrap_or(myself);
         let standbys = match viewer.fallback {
@@ -204,8 +211,11 @@ impl SlotMap {
         self.with_side_ports.contains(&gateway)
     }
 
+    /// A client that the table is moving stays until its next gateway is known to expect it.
     pub fn next_map(&self, source: Source) -> Choice {
-        self.ranking.choose(source)
+        let former = self.homes.gateways.of(self.homes.place(source).former).filter(|it| *it == self.myself);
+        let choice = self.homes.choose(source);
+        Choice { gateway: former.or(choice.gateway), ..choice }
     }
 
     /// All from which a client can start.
@@ -259,7 +269,7 @@ impl SlotMap {
     pub fn is_elsewhere(&self, slot: u16) -> bool {
         let Some(primary) = self.primary(slot).and_then(|id| self.members.get(&id)) else { return false };
         let serves_it = self.role == Role::Host || self.role == Role::Member(primary.id);
-        !serves_it && primary.is_up && !self.ranking.candidates.is_empty()
+        !serves_it && primary.is_up && !self.homes.gateways.hashed.candidates.is_empty()
     }
 }
 

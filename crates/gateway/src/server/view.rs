@@ -2,19 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use ebb_protocol::clients::{ClientNews, ClientTable};
 use ebb_protocol::map::GatewayAddress;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{Lineage, MemberId};
 use serde::{Deserialize, Serialize};
 
-use crate::ranking::{Candidate, Ranking};
+use crate::ranking::{Candidate, Gateways, Homes, Ranking};
 
 /// The longest that a member keeps [`Question::Map`] waiting for a change.
 pub const LONGEST_POLL: Duration = Duration::from_millis(300);
-/// Clients are sent to the gateways of this many members, the first [by seniority](View::by_seniority).
+/// Clients that the table doesn't place are sent to the gateways of this many members, the first [by seniority](View::by_seniority).
 pub const CLIENT_GATEWAYS: usize = 15;
 /// The gap between two of [`Question::CheckIn`].
 pub const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
@@ -31,6 +33,10 @@ pub enum Question {
     KeysByShard,
     /// These are up, and can't be dialled, even through others. Answered by `()`.
     Unreachable(BTreeSet<MemberId>),
+    /// From format 3. As [`Map`](Self::Map), but the answer is a pair, with any changes to the table of clients.
+    MapAndClients,
+    /// From format 3, for the coordinators. Answered by `()`.
+    Clients(ClientNews),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -91,6 +97,7 @@ pub struct Outlook {
     pub with_side_ports: BTreeSet<SocketAddr>,
     /// This gateway is to be in no map.
     pub is_leaving: bool,
+    pub clients: Arc<ClientTable>,
 }
 
 impl Outlook {
@@ -107,6 +114,19 @@ impl Outlook {
             }
             self.view = view;
         }
+    }
+
+    pub fn homes(&self, myself: SocketAddr) -> Homes {
+        let members = if self.clients.is_open() { &self.view.members[..] } else { &[] };
+        let live = || members.iter().filter_map(|it| Some((it, self.live_gateway(it, myself)?)));
+        let staying =
+            BTreeSet::from_iter(live().filter(|(it, _)| !it.is_leaving).map(|(_, gateway)| gateway));
+        let by_member = live().filter(|(_, gateway)| staying.contains(gateway));
+        let by_member = by_member.map(|(it, gateway)| {
+            (it.id, Candidate { member: it.id, gateway, zone: it.zone, is_leaving: false })
+        });
+        let gateways = Gateways { hashed: self.ranking(myself), by_member: by_member.collect() };
+        Homes { gateways, table: self.clients.clone() }
     }
 
     /// The gateways of the oldest members of each zone, whose hosts a shrink keeps. A member keeps its place while its

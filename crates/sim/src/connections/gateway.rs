@@ -9,7 +9,8 @@ use ebb_gateway::connection::{Backend, Connection, KeptReplies, Pulse};
 use ebb_gateway::forward::{PATIENCE, Patience, Submission, Tag};
 use ebb_gateway::hand_over::{Census, Plan};
 use ebb_gateway::moves::{Errands, Letter, Moves};
-use ebb_gateway::ranking::{Candidate, Ranking, Source};
+use ebb_gateway::ranking::{Candidate, Gateways, Homes, Ranking, Source};
+use ebb_protocol::clients::{ClientTable, Clients, GROUPS, Place};
 use ebb_protocol::format::Features;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::operation::Operation;
@@ -69,6 +70,17 @@ impl Gateway {
     /// Every client now belongs at that gateway.
     pub fn hear_of(&self, mapped: usize, now: Time) {
         self.moves.borrow_mut().set_ranking(ranking(mapped), [OLD, NEW].map(address).into(), now);
+    }
+
+    /// The same, because the coordinators have placed it there. Its hash still names the old one.
+    pub fn hear_of_a_place(&self, mapped: usize, now: Time) {
+        let member = |number| MemberId(number as u32);
+        let candidate = |it| (member(it), Candidate { member: member(it), ..ranking(it).candidates[0] });
+        let gateways = Gateways { hashed: ranking(OLD), by_member: [OLD, NEW].map(candidate).into() };
+        let place = Place { gateway: Some(member(mapped)), ..Place::default() };
+        let places = (0..GROUPS).map(|group| (Clients::Group(group), place)).collect();
+        let homes = Homes { gateways, table: ClientTable { version: 1, places }.into() };
+        self.moves.borrow_mut().set_ranking(homes, [OLD, NEW].map(address).into(), now);
     }
 
     pub fn run_errands(&mut self, now: Time) -> Vec<Letter> {

@@ -60,6 +60,11 @@ fn play(seed: u64) -> Summary {
     let mut clients =
         Vec::from_iter((0..random.random_range(1..6)).map(|number| Client::new(number, crowd, random)));
     let purpose = if random.random_bool(0.8) { Purpose::Seal } else { Purpose::Spread };
+    let hear_of = match purpose {
+        Purpose::Seal => Gateway::hear_of,
+        Purpose::Spread => Gateway::hear_of_a_place,
+    };
+    gateways.iter().for_each(|gateway| hear_of(gateway, OLD, Time::ZERO));
     let hands_over = random.random_bool(0.85);
     // First a stall that may outlast any timeout. Then a short one in the hand-over, as when primaries move.
     let outage = millis(200)..millis(200 + random.random_range(0..2) * random.random_range(0..7000));
@@ -102,7 +107,7 @@ fn play(seed: u64) -> Summary {
         gateways[NEW].step(&mut store, outage.contains(&now), now);
         for (number, gateway) in gateways.iter_mut().enumerate() {
             if now == hears_at[number] {
-                gateway.hear_of(NEW, now);
+                hear_of(gateway, NEW, now);
             }
             if number == NEW || !pause.contains(&now) {
                 let letters = post.extract_if(.., |letter| letter.to == address(number));

@@ -33,11 +33,14 @@ struct Replaced {
 pub(super) struct Rankings {
     current: Ranking,
     replaced: Vec<Replaced>,
+    /// The gateways that the table of clients may name.
+    pub others: BTreeSet<SocketAddr>,
     /// Until then, an empty ranking doesn't show that there are no holders.
     pub has_had_a_map: bool,
 }
 
-/// A client's gateway, its standby, and one in a third zone if there is any.
+/// The gateway and the standby of the client's hash, and one in a third zone if there is any. The table of clients has no
+/// say, so a client's holders stay as they are when it is handed on.
 pub(super) fn holders(ranking: &Ranking, client: Source) -> BTreeSet<SocketAddr> {
     let choice = ranking.choose(client);
     let mut holders = BTreeSet::from_iter([choice.gateway, choice.standby].into_iter().flatten());
@@ -81,7 +84,8 @@ impl Rankings {
     /// Where clients are likely to be.
     pub fn gateways(&self) -> BTreeSet<SocketAddr> {
         let all = self.replaced.iter().map(|old| &old.ranking).chain([&self.current]);
-        all.flat_map(|it| &it.candidates).map(|it| it.gateway).chain(self.current.endpoint).collect()
+        let ranked = all.flat_map(|it| &it.candidates).map(|it| it.gateway);
+        ranked.chain(self.current.endpoint).chain(self.others.iter().copied()).collect()
     }
 
     pub fn note_passed_on(&mut self, gateway: SocketAddr) {

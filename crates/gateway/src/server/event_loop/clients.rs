@@ -157,6 +157,9 @@ impl EventLoop {
         {
             return self.held.push(key);
         }
+        if client.awaits_its_place(service) {
+            return self.held.push(key);
+        }
         client.is_due = false;
         client.connection.replies.share = budget.window_share(client.service);
         if client.connection.has_bytes_to_read() {

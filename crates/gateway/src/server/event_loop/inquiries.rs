@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ebb_protocol::metrics::RequestTimes;
 use ebb_protocol::operation::Operation;
 use ebb_protocol::traffic::{
-    ClientInfo, Findings, Grouping, Inquiry, SlowRequest, Traffic, escaped, shown_name,
+    ClientInfo, Findings, Grouping, Inquiry, Placement, SlowRequest, Traffic, escaped, shown_name,
 };
 use ebb_protocol::users::Users;
 use ebb_protocol::{ShardId, Time};
@@ -26,10 +26,21 @@ impl EventLoop {
         let (now, service) = (self.sockets.now, self.services.get_mut(&id).expect("it had the event"));
         let (recorder, map) = (&mut service.recorder, &service.map);
         let mut findings = Findings { top_span: recorder.top.forget_old(now), ..Findings::default() };
+        let placement = |client: &Client| {
+            let (choice, rate) = (map.next_map(client.source), service.contacts.rates.of(client.source));
+            client.follows_maps().then(|| Placement {
+                belongs_at: choice.gateway,
+                standby: choice.standby,
+                served_at: rate.map(|_| service.contacts.address),
+                requests_per_second: rate.unwrap_or(0),
+            })
+        };
         let primary = |shard: ShardId| map.primary(*map.sharding().slots(shard).start());
         let list = |is_chosen: &dyn Fn(&Client) -> bool| {
             let chosen = self.sockets.clients.iter().filter(|(_, client)| is_chosen(client));
-            chosen.filter_map(|(_, client)| describe(client, &service.users, now)).collect()
+            chosen
+                .filter_map(|(_, client)| describe(client, &service.users, placement(client), now))
+                .collect()
         };
         match inquiry {
             Inquiry::Traffic => {
@@ -77,7 +88,12 @@ impl EventLoop {
 }
 
 /// `None` once its connection has broken.
-fn describe(Client { connection, charge, .. }: &Client, users: &Users, now: Time) -> Option<ClientInfo> {
+fn describe(
+    Client { connection, charge, .. }: &Client,
+    users: &Users,
+    placement: Option<Placement>,
+    now: Time,
+) -> Option<ClientInfo> {
     let session = connection.session();
     Some(ClientInfo {
         number: session.id(),
@@ -94,6 +110,7 @@ fn describe(Client { connection, charge, .. }: &Client, users: &Users, now: Time
         open_requests: charge.requests as u64,
         unread_bytes: connection.replies.unread().sendable as u64,
         buffered_bytes: (charge.total - charge.under_way) as u64,
+        placement,
     })
 }
 

@@ -79,7 +79,7 @@ pub struct EventLoop {
     couriers: FxHashMap<ServiceId, (Courier, Time)>,
     /// The keys of the listeners that may have more connections.
     accepting: Vec<usize>,
-    /// Clients that wait for their service's first map.
+    /// Clients that wait for their service's first map, or for their entry in its table.
     held: Vec<usize>,
     /// For the sockets of closed connections, which no other limit counts.
     lingering: Arc<Semaphore>,

@@ -1,0 +1,167 @@
+//! The table that says which gateway each client address belongs at, and what gateways say to keep it true.
+//!
+//! Libraries load their next map from any node that they know, so all nodes must show an address the same gateway. The
+//! coordinators therefore commit the table, and every gateway follows it. An address that it lacks goes by [`rank`].
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::MemberId;
+
+/// Further addresses are placed by their groups, which bounds the table.
+pub const MOST_ADDRESSES: usize = 2048;
+pub const GROUPS: u16 = 2048;
+/// A gateway repeats its [`Usage`] this often, even if that hasn't changed.
+pub const REPEAT_USAGE_EVERY: Duration = Duration::from_secs(10);
+
+/// The clients that one entry of the table is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "StoredClients", into = "StoredClients")]
+pub enum Clients {
+    At(IpAddr),
+    /// Those addresses of the group that have no entry of their own.
+    Group(u16),
+}
+
+/// One flat enum, which takes a byte less.
+#[derive(Serialize, Deserialize)]
+enum StoredClients {
+    V4(Ipv4Addr),
+    V6(Ipv6Addr),
+    Group(u16),
+}
+
+impl From<Clients> for StoredClients {
+    fn from(clients: Clients) -> Self {
+        match clients {
+            Clients::At(IpAddr::V4(address)) => Self::V4(address),
+            Clients::At(IpAddr::V6(address)) => Self::V6(address),
+            Clients::Group(group) => Self::Group(group),
+        }
+    }
+}
+
+impl From<StoredClients> for Clients {
+    fn from(stored: StoredClients) -> Self {
+        match stored {
+            StoredClients::V4(address) => Self::At(address.into()),
+            StoredClients::V6(address) => Self::At(address.into()),
+            StoredClients::Group(group) => Self::Group(group),
+        }
+    }
+}
+
+impl Clients {
+    pub fn at(address: IpAddr) -> Self {
+        Self::At(address.to_canonical())
+    }
+
+    pub fn group_of(address: IpAddr) -> Self {
+        Self::Group((hash(address, u64::MAX) % u64::from(GROUPS)) as u16)
+    }
+}
+
+/// Each member stands for the gateway of its host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// `None` for a group, or the clients of a leaving host, that were being served before they had an entry.
+    /// They go on by [`rank`], and so don't move.
+    pub gateway: Option<MemberId>,
+    /// It takes the gateway's clients while that is away.
+    pub standby: Option<MemberId>,
+    /// The gateway that they are to leave, until all three have this entry. It then hands them over.
+    pub former: Option<MemberId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientTable {
+    /// A version of the map that had this table. It is 0 until the coordinators place clients.
+    pub version: u64,
+    pub places: BTreeMap<Clients, Place>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableChanges {
+    pub version: u64,
+    /// They are told from an empty table.
+    pub is_complete: bool,
+    /// `None` drops an entry.
+    pub places: Vec<(Clients, Option<Place>)>,
+}
+
+impl ClientTable {
+    pub fn is_open(&self) -> bool {
+        self.version > 0
+    }
+
+    pub fn entry_for(&self, address: IpAddr) -> Option<(Clients, Place)> {
+        let entry = |clients| Some((clients, *self.places.get(&clients)?));
+        entry(Clients::at(address)).or_else(|| entry(Clients::group_of(address)))
+    }
+
+    pub fn apply(&mut self, changes: &TableChanges) {
+        if changes.is_complete {
+            *self = Self::default();
+        }
+        self.version = self.version.max(changes.version);
+        for &(clients, place) in &changes.places {
+            match place {
+                Some(place) => self.places.insert(clients, place),
+                None => self.places.remove(&clients),
+            };
+        }
+    }
+
+    pub fn changes_since(&self, old: &Self) -> TableChanges {
+        let set = self.places.iter().filter(|(clients, place)| old.places.get(clients) != Some(place));
+        let dropped = old.places.keys().filter(|clients| !self.places.contains_key(clients));
+        TableChanges {
+            version: self.version,
+            is_complete: !old.is_open(),
+            places: set.map(|(it, place)| (*it, Some(*place))).chain(dropped.map(|it| (*it, None))).collect(),
+        }
+    }
+}
+
+/// What a gateway tells the coordinators' leader, through a member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClientNews {
+    /// These addresses have logged in, and wait for an entry. It is repeated while they do.
+    Unplaced(Vec<Clients>),
+    /// Of the gateway of the member's own host. Sent at each change, and again in each session.
+    Usage(Usage),
+    /// A person has asked for the clients to be spread.
+    Rebalance,
+}
+
+/// Rates are requests a second.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub table_version: u64,
+    /// All that have a connection. The rate is at least 1 if they have sent a request over one.
+    pub clients: Vec<(Clients, u32)>,
+    /// Of clients that no map moves, and of the host's other clusters.
+    pub other_rate: u32,
+    /// The spec's `minMembers`.
+    pub min_members: Option<u32>,
+}
+
+/// Rendezvous hashing: an address prefers the member with the lowest. All releases must agree on it.
+pub fn rank(clients: Clients, member: MemberId) -> u64 {
+    match clients {
+        Clients::At(address) => hash(address, member.0.into()),
+        Clients::Group(group) => xxh3_64_with_seed(&group.to_le_bytes(), member.0.into()),
+    }
+}
+
+fn hash(address: IpAddr, seed: u64) -> u64 {
+    let address = match address {
+        IpAddr::V4(address) => address.to_ipv6_mapped(),
+        IpAddr::V6(address) => address,
+    };
+    xxh3_64_with_seed(&address.octets(), seed)
+}
