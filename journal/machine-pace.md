@@ -1,5 +1,7 @@
 # A pace for each machine, and moving late copies
 
+Running streams no longer take turns. [byte-pace.md](byte-pace.md) says what limits them now, and why.
+
 ## The problem
 
 Seven loops decided how fast a copy went. On 90 machines the main job spent 36% of its time on the last 1% of its bytes, and in

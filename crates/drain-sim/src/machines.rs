@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use ebb_model::{Delays, Flow, Hardware, Stream, World};
+use ebb_model::{Delays, Flow, Hardware, World};
 use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Report};
+use ebb_protocol::copy::{DiskRates, DiskUse};
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::Load;
 use ebb_protocol::{BootId, MemberId, ShardId, Time, slots};
-use ebb_replication::{CopyRequest, CopyStream};
+use ebb_replication::CopyRequest;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
@@ -17,7 +18,7 @@ use rand_xoshiro::Xoshiro256PlusPlus as Random;
 use crate::bandwidth::Demand;
 use crate::job::{Job, MB};
 use crate::reading::Reading;
-use crate::resources::Resources;
+use crate::resources::{Resources, Use};
 
 /// What the streams between two machines carry together, in bytes a second. The slow pairs are the more common.
 const PAIR_SPEEDS: std::ops::Range<f64> = 50e6..230e6;
@@ -26,6 +27,10 @@ const DRIFT: (f64, Duration) = (0.12, Duration::from_secs(5));
 const PLAIN_COPY_STREAMS: usize = 8;
 const SYNC: Duration = Duration::from_millis(3);
 const COMMIT: Duration = Duration::from_millis(20);
+/// What a sync waits on a disk that is at its cap.
+const STALL: Duration = Duration::from_millis(12);
+/// What a disk gives in a second while it is under its cap.
+const DISK_SPEED: f64 = 2e9;
 /// Bandwidth is shared out this often.
 pub const STEP: Duration = Duration::from_millis(50);
 
@@ -45,10 +50,24 @@ pub struct Machine {
     /// The part of its busiest resource that copies and reading use.
     pub load: f64,
     pub copying: Copying,
+    /// What its disk adds to everything while it is at its cap.
+    stall: Duration,
     drift: f64,
 }
 
 impl Machine {
+    fn note(&mut self, Use { load, is_disk_full, bulk }: Use) {
+        (self.load, self.stall) = (load, if is_disk_full { STALL } else { Duration::ZERO });
+        let DiskUse { reads, writes, .. } = &mut self.copying.used;
+        for (used, (rate, is_held_back)) in [reads, writes].into_iter().zip(bulk).filter(|(_, it)| it.0 > 0.0)
+        {
+            used.bytes += (rate * STEP.as_secs_f64()) as u64;
+            used.busy += if is_disk_full { STEP } else { STEP.mul_f64(rate / DISK_SPEED) };
+            used.longest = used.longest.max(self.stall);
+            used.waited += STEP * u32::from(is_held_back);
+        }
+    }
+
     pub fn speed_now(&self) -> f64 {
         self.speed * self.drift.exp()
     }
@@ -58,16 +77,12 @@ impl Machine {
 #[derive(Default)]
 pub struct Copying {
     pub pace_percent: u8,
-    waiting: BTreeSet<CopyStream>,
     pub cap: Option<u64>,
+    pub rates: DiskRates,
+    used: DiskUse,
     /// What an earlier process left of each copy, which this one has yet to read again.
     unchecked_bytes: BTreeMap<ShardId, f64>,
     bytes_since_heartbeat: f64,
-}
-
-fn ends(stream: &Stream) -> [(MemberId, CopyStream); 2] {
-    let CopyRequest { id, shard, from, .. } = stream.request;
-    [(stream.to, CopyStream::Incoming(id)), (from, CopyStream::Outgoing(shard, stream.to))]
 }
 
 impl Machines {
@@ -145,7 +160,10 @@ impl Hardware for Machines {
 
     fn sync_time(world: &mut World<Self>, id: MemberId) -> Option<Duration> {
         let slowdown = 1.0 + (world.job.queueing - 1.0) * world.machine(id).load.powi(4);
-        Some(SYNC.mul_f64(slowdown * world.random.random_range(0.5..1.5)))
+        let took = SYNC.mul_f64(slowdown * world.random.random_range(0.5..1.5)) + world.machine(id).stall;
+        let used = &mut world.machine_mut(id).copying.used;
+        (used.syncs, used.longest_sync) = (used.syncs + 1, used.longest_sync.max(took));
+        Some(took)
     }
 
     fn heartbeat(world: &mut World<Self>, id: MemberId) -> Heartbeat {
@@ -158,12 +176,12 @@ impl Hardware for Machines {
         }
         let bytes = std::mem::take(&mut world.machine_mut(id).copying.bytes_since_heartbeat) as u64;
         let heartbeat = world.measure(id, Load { bytes, ..Load::default() });
-        let own = world.streams().iter().filter(|stream| stream.request.is_paced).flat_map(ends);
-        let own: BTreeSet<_> = own.filter(|(member, _)| *member == id).map(|(_, end)| end).collect();
+        let (now, used) = (world.now, std::mem::take(&mut world.machine_mut(id).copying.used));
         let pace = world.process_mut(id).core.pace();
-        let (waiting, cap) = (pace.take_turn(own.into_iter()), pace.bytes_per_second());
+        // Links have no queues here, so a window would change nothing.
+        let (rates, cap) = (pace.steer(now, used).disk, pace.bytes_per_second());
         let copying = &mut world.machine_mut(id).copying;
-        (copying.waiting, copying.cap, copying.pace_percent) = (waiting, cap, heartbeat.pace_percent);
+        (copying.rates, copying.cap, copying.pace_percent) = (rates, cap, heartbeat.pace_percent);
         heartbeat
     }
 
@@ -185,7 +203,9 @@ impl Hardware for Machines {
         let rates = resources.take(&demands);
         let (read, rates) = rates.split_at(readers.len());
         Reading::advance(world, &readers, read);
-        world.hardware.all.iter_mut().zip(resources.loads()).for_each(|(machine, load)| machine.load = load);
+        for (machine, used) in world.hardware.all.iter_mut().zip(resources.uses()) {
+            machine.note(used);
+        }
 
         let streams = Vec::from_iter(world.streams().iter().map(|it| (it.to, it.request, it.missing_bytes)));
         let flow = |((to, request, missing_bytes), rates): ((MemberId, CopyRequest, u64), &[f64])| {
@@ -223,8 +243,7 @@ fn copy_demands(world: &World<Machines>, resources: &Resources) -> Vec<Demand> {
         .for_each(|stream| *pairs.entry((stream.to, stream.request.from)).or_insert(0.0) += 1.0);
     let demands = world.streams().iter().flat_map(|stream| {
         let (to, CopyRequest { shard, from, .. }) = (stream.to, stream.request);
-        let waits = ends(stream).iter().any(|(id, end)| world.machine(*id).copying.waiting.contains(end));
-        let most = if waits { 0.0 } else { world.pair_speed(from, to) / pairs[&(to, from)] };
+        let most = world.pair_speed(from, to) / pairs[&(to, from)];
         let unchecked = world.machine(to).copying.unchecked_bytes.get(&shard).copied().unwrap_or(0.0);
         [
             resources.to_copy(from, to, most.min(stream.missing_bytes as f64 / seconds)),

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use ebb_model::World;
 use ebb_protocol::MemberId;
+use ebb_protocol::copy::DiskRates;
 
 use crate::bandwidth::{Demand, share};
 use crate::job::{Job, MB};
@@ -22,12 +23,25 @@ enum Kind {
     LinkOut,
     DiskReads,
     DiskWrites,
-    /// These two hold its copies back without making it busy.
+    /// The rest hold its work back without making it busy.
     CopiesIn,
     CopiesOut,
+    PacedReads,
+    PacedWrites,
 }
 
-const KINDS: usize = Kind::CopiesOut as usize + 1;
+const KINDS: usize = Kind::PacedWrites as usize + 1;
+/// Stands for no limit where the rate has to be counted.
+const AMPLE: f64 = 1e12;
+
+/// What a step has taken of one machine.
+pub struct Use {
+    /// The part of its busiest resource.
+    pub load: f64,
+    pub is_disk_full: bool,
+    /// The bytes a second of bulk reads and of bulk writes, and whether the pace held them back.
+    pub bulk: [(f64, bool); 2],
+}
 
 /// Bytes a second, for each kind on each machine.
 pub struct Resources {
@@ -43,32 +57,46 @@ impl Resources {
         let machines = world.members.values().zip(&world.all).map(|(member, machine)| {
             let [cap, received, sent] = [machine.copying.cap, member.slow_disk, member.slow_to_send]
                 .map(|limit| limit.map_or(f64::INFINITY, |rate| rate as f64));
-            [if member.runs() { machine.speed_now() } else { 0.0 }, received.min(cap), sent]
+            let DiskRates { reads, writes } = machine.copying.rates;
+            let [reads, writes] = [reads, writes].map(|rate| rate.unwrap_or(AMPLE));
+            [if member.runs() { machine.speed_now() } else { 0.0 }, received.min(cap), sent, reads, writes]
         });
         Self::new(&world.job, machines)
     }
 
     /// With every machine at its usual speed, and no pace.
     pub fn unhindered(machines: &Machines) -> Self {
-        Self::new(&machines.job, machines.all.iter().map(|it| [it.speed, f64::INFINITY, f64::INFINITY]))
+        Self::new(&machines.job, machines.all.iter().map(|it| [it.speed, AMPLE, AMPLE, AMPLE, AMPLE]))
     }
 
-    fn new(job: &Job, machines: impl Iterator<Item = [f64; 3]>) -> Self {
+    fn new(job: &Job, machines: impl Iterator<Item = [f64; 5]>) -> Self {
         let [link, disk] = [job.link, job.disk].map(|cap| cap.map_or(f64::INFINITY, |rate| rate * MB));
-        let kinds = |[speed, received, sent]: [f64; 3]| [speed, link, link, disk, disk, received, sent];
+        let kinds = |[speed, received, sent, reads, writes]: [f64; 5]| {
+            [speed, link, link, disk, disk, received, sent, reads, writes]
+        };
         let writes = if job.separate_reads { Kind::DiskWrites } else { Kind::DiskReads };
         let capacities = Vec::from_iter(machines.flat_map(kinds));
         Self { spare: capacities.clone(), capacities, writes }
     }
 
     pub fn to_copy(&self, from: MemberId, to: MemberId, most: f64) -> Demand {
-        let receiving = [Kind::Speed, Kind::LinkIn, self.writes, Kind::CopiesIn].map(|kind| (to, kind, 1.0));
-        let sending = [Kind::LinkOut, Kind::DiskReads, Kind::CopiesOut].map(|kind| (from, kind, 1.0));
+        let receiving = [Kind::Speed, Kind::LinkIn, self.writes, Kind::CopiesIn, Kind::PacedWrites]
+            .map(|kind| (to, kind, 1.0));
+        let sending =
+            [Kind::LinkOut, Kind::DiskReads, Kind::CopiesOut, Kind::PacedReads].map(|kind| (from, kind, 1.0));
         self.demand(most, receiving.into_iter().chain(sending).chain([(from, Kind::Speed, SENDING_COST)]))
     }
 
     pub fn to_read(&self, member: MemberId, most: f64) -> Demand {
-        self.demand(most, [(member, Kind::Speed, READING_COST), (member, Kind::DiskReads, 1.0)].into_iter())
+        self.demand(
+            most,
+            [
+                (member, Kind::Speed, READING_COST),
+                (member, Kind::DiskReads, 1.0),
+                (member, Kind::PacedReads, 1.0),
+            ]
+            .into_iter(),
+        )
     }
 
     fn demand(&self, most: f64, uses: impl Iterator<Item = (MemberId, Kind, f64)>) -> Demand {
@@ -81,12 +109,18 @@ impl Resources {
         share(&mut self.spare, demands)
     }
 
-    /// How much of each machine's busiest resource has been taken.
-    pub fn loads(&self) -> impl Iterator<Item = f64> {
-        let load =
-            |(spare, capacity): (&f64, &f64)| if capacity.is_normal() { 1.0 - spare / capacity } else { 0.0 };
-        (self.spare.chunks(KINDS).zip(self.capacities.chunks(KINDS))).map(move |(spare, capacities)| {
-            spare.iter().zip(capacities).take(Kind::CopiesIn as usize).map(load).fold(0.0, f64::max)
+    /// By machine.
+    pub fn uses(&self) -> impl Iterator<Item = Use> {
+        self.spare.chunks(KINDS).zip(self.capacities.chunks(KINDS)).map(|(spare, capacities)| {
+            let load =
+                |at: usize| if capacities[at].is_normal() { 1.0 - spare[at] / capacities[at] } else { 0.0 };
+            let is_full = |kind: Kind| load(kind as usize) > 0.995;
+            let bulk = |kind: Kind| (capacities[kind as usize] - spare[kind as usize], is_full(kind));
+            Use {
+                load: (0..Kind::CopiesIn as usize).map(load).fold(0.0, f64::max),
+                is_disk_full: is_full(Kind::DiskReads) || is_full(Kind::DiskWrites),
+                bulk: [Kind::PacedReads, Kind::PacedWrites].map(bulk),
+            }
         })
     }
 

@@ -62,7 +62,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                     drop(member.feed());
                 }
                 let mut core = member.node.borrow_mut();
-                member.copies.take_turns(core.pace());
+                member.copies.steer(member.now(), core.pace());
                 let is_overloaded = core.store().back_pressure() > 0.0 || member.backups.is_restoring();
                 allocator.adapt(member.now(), core.data_bytes(), is_overloaded);
                 core.store().set_sync_drag(member.endpoint.disk_drag());

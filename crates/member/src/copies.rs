@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use ebb_net::{Channel, FrameReader, FrameWriter, Gate, Handshake, Socket, Stream};
 use ebb_protocol::capacity::Purpose;
 use ebb_protocol::copy::{CopyFailure, FilesWanted};
-use ebb_protocol::{MemberId, ShardId};
+use ebb_protocol::{MemberId, ShardId, Time};
 use ebb_replication::{CopyRequest, CopyStream, Verdict};
 use ebb_storage::{Admission, CopySocket, DiskCopy, Export};
 use tokio::io::AsyncWriteExt;
@@ -19,7 +19,7 @@ use tokio::task::{JoinHandle, spawn_local};
 use tracing::{debug, info};
 
 use crate::core::Pace;
-use crate::limiter::{Limiter, Limiters};
+use crate::limiter::{Direction, Limiter, Limiters};
 use crate::member::Member;
 use crate::space::{Reservation, Space};
 
@@ -43,9 +43,11 @@ impl Copies {
         self.limiters.set_cap(bytes_per_second);
     }
 
-    /// Due at each heartbeat, and when a copy is in.
-    pub fn take_turns(&self, pace: &mut Pace) {
-        self.limiters.hold(|streams| pace.take_turn(streams.into_iter()));
+    /// Due after each heartbeat.
+    pub fn steer(&self, now: Time, pace: &mut Pace) {
+        let allowance = pace.steer(now, ebb_storage::take_disk_use());
+        ebb_storage::set_disk_rates(allowance.disk);
+        self.limiters.set_window(allowance.window);
     }
 
     pub fn start(&self, member: &Rc<Member>, request: CopyRequest) {
@@ -87,7 +89,6 @@ async fn receive(member: Rc<Member>, request: CopyRequest) {
         copy
     });
     member.feed().copy_finished(request, copy);
-    member.copies.take_turns(member.node.borrow_mut().pace());
     // A heartbeat goes through every shard, which is too much for each of thousands of small copies.
     if !member.copies.tasks.borrow().keys().any(|stream| matches!(stream, CopyStream::Incoming(_))) {
         member.copies.finished.notify_one();
@@ -107,7 +108,7 @@ async fn fetch(
     let wanted = request.wanted(limiters.piece_bytes());
     FrameWriter::new(&mut stream, gate.clone()).send(&wanted).await.map_err(CopyFailure::at_source)?;
 
-    let (limiter, _open) = limiters.open(CopyStream::Incoming(request.id), is_paced);
+    let (limiter, _open) = limiters.open(Direction::In, is_paced);
     let (purpose, space, gate) = (request.purpose, member.space.clone(), gate.reversed());
     let mut limits = Limits { shard, purpose, space, reservation: None, limiter, gate };
     let import = member.feed().store_mut().import(shard);
@@ -136,6 +137,14 @@ impl Admission for Limits {
 
     fn admit(&mut self, most: usize) -> io::Result<usize> {
         if self.gate.is_open() { self.limiter.admit(most) } else { Err(io::Error::other("the link is cut")) }
+    }
+
+    fn is_paced(&self) -> bool {
+        self.limiter.is_paced()
+    }
+
+    fn window(&self, round_trip: Duration) -> Option<usize> {
+        self.limiter.window(round_trip)
     }
 }
 
@@ -177,8 +186,7 @@ async fn send(member: &Member, to: MemberId, wanted: FilesWanted, mut stream: St
         }
     }
     let export = member.feed().store_mut().export(wanted.shard, wanted.min_index)?;
-    let (mut limiter, _open) =
-        member.copies.limiters.open(CopyStream::Outgoing(wanted.shard, to), wanted.is_paced);
+    let (mut limiter, _open) = member.copies.limiters.open(Direction::Out, wanted.is_paced);
     on_own_thread(stream, move |stream| export.send(stream, &mut limiter)).await?
 }
 

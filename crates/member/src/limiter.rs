@@ -1,18 +1,22 @@
-//! Where copy threads wait: for their turn, and for the spec's cap on what is received.
+//! What a member's streams share: the spec's cap in each direction, and the window for what is on its way here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use ebb_replication::CopyStream;
+use ebb_protocol::copy::Window;
 use ebb_storage::Admission;
 
 /// Under a cap, a copy moves in pieces that take about this long, so that it is seen to move and a fault loses little.
 const PIECES_A_SECOND: u64 = 10;
 const LARGEST_PIECE_BYTES: u64 = 4 << 20;
-/// A stream takes turns once it has moved this much. A smaller one would spend nearly all its time waiting for a turn.
-const FREE_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    In,
+    Out,
+}
 
 #[derive(Default)]
 pub struct Limiters {
@@ -22,11 +26,11 @@ pub struct Limiters {
 
 #[derive(Default)]
 struct State {
-    bucket: Bucket,
+    /// By direction.
+    buckets: [Bucket; 2],
+    window: Option<Window>,
     last_id: u64,
-    /// Each with its stream, if that is paced, and the bytes that it has moved.
-    open: BTreeMap<u64, (Option<CopyStream>, u64)>,
-    held: BTreeSet<CopyStream>,
+    open: BTreeMap<u64, Direction>,
 }
 
 #[derive(Default)]
@@ -42,6 +46,8 @@ struct Bucket {
 pub struct Limiter {
     limiters: Arc<Limiters>,
     id: u64,
+    direction: Direction,
+    is_paced: bool,
 }
 
 /// Dropping it makes the limiter fail, even in the middle of a wait.
@@ -73,55 +79,58 @@ impl Limiters {
     }
 
     pub fn piece_bytes(&self) -> u64 {
-        self.state().bucket.piece_bytes()
+        self.state().buckets[Direction::In as usize].piece_bytes()
     }
 
     pub fn set_cap(&self, bytes_per_second: Option<u64>) {
-        self.state().bucket.bytes_per_second = bytes_per_second.map(|rate| rate.max(1));
+        for bucket in &mut self.state().buckets {
+            bucket.bytes_per_second = bytes_per_second.map(|rate| rate.max(1));
+        }
         self.changed.notify_all();
     }
 
-    pub fn open(self: &Arc<Self>, stream: CopyStream, is_paced: bool) -> (Limiter, KeepOpen) {
+    pub fn set_window(&self, window: Option<Window>) {
+        self.state().window = window;
+    }
+
+    pub fn open(self: &Arc<Self>, direction: Direction, is_paced: bool) -> (Limiter, KeepOpen) {
         let mut state = self.state();
         state.last_id += 1;
         let id = state.last_id;
-        state.open.insert(id, (is_paced.then_some(stream), 0));
-        let limiter = || Limiter { limiters: self.clone(), id };
+        state.open.insert(id, direction);
+        let limiter = || Limiter { limiters: self.clone(), id, direction, is_paced };
         (limiter(), KeepOpen(limiter()))
-    }
-
-    /// `choose` is given the paced streams, and returns those that are to wait until the next call.
-    pub fn hold(&self, choose: impl FnOnce(Vec<CopyStream>) -> BTreeSet<CopyStream>) {
-        let mut state = self.state();
-        let large = state.open.values().filter(|(_, moved)| *moved >= FREE_BYTES);
-        let held = choose(large.filter_map(|(stream, _)| *stream).collect());
-        if !std::mem::replace(&mut state.held, held).is_empty() {
-            self.changed.notify_all();
-        }
     }
 }
 
 impl Admission for Limiter {
-    fn streams(&self) -> usize {
-        self.limiters.state().open.len().max(1)
+    fn is_paced(&self) -> bool {
+        self.is_paced
     }
 
-    /// The time that the last bytes took to arrive counts toward the cap.
+    fn window(&self, round_trip: Duration) -> Option<usize> {
+        let state = self.limiters.state();
+        let streams = state.open.values().filter(|direction| **direction == Direction::In).count();
+        Some(state.window?.bytes(round_trip) as usize / streams.max(1))
+    }
+
+    /// The time that the last bytes took to cross counts toward the cap.
     fn admit(&mut self, most: usize) -> io::Result<usize> {
         let mut state = self.limiters.state();
-        let is_capped = matches!(state.open.get(&self.id), Some((Some(CopyStream::Incoming(_)), _)));
-        let bytes = if is_capped { most.min(state.bucket.piece_bytes() as usize) } else { most };
-        state.bucket.taken += if is_capped { bytes as u64 } else { 0 };
-        let due = if is_capped { state.bucket.taken } else { 0 };
-        state.open.entry(self.id).and_modify(|(_, moved)| *moved += bytes as u64);
-        loop {
-            let (stream, _) = state.open.get(&self.id).ok_or_else(|| io::Error::other("cancelled"))?;
-            let is_held = stream.is_some_and(|stream| state.held.contains(&stream));
-            state.bucket.update(Instant::now());
-            let wait = if is_held { Some(Duration::MAX) } else { state.bucket.wait_for(due) };
-            let Some(wait) = wait else { return Ok(bytes) };
+        let (mut bytes, mut due) = (most, 0);
+        if self.is_paced && self.direction == Direction::In {
+            let bucket = &mut state.buckets[self.direction as usize];
+            bytes = most.min(bucket.piece_bytes() as usize);
+            bucket.taken += bytes as u64;
+            due = bucket.taken;
+        }
+        while state.open.contains_key(&self.id) {
+            let bucket = &mut state.buckets[self.direction as usize];
+            bucket.update(Instant::now());
+            let Some(wait) = bucket.wait_for(due) else { return Ok(bytes) };
             state = self.limiters.changed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner).0;
         }
+        Err(io::Error::other("cancelled"))
     }
 }
 
@@ -150,13 +159,10 @@ mod tests {
 
     #[test]
     fn a_copy_that_would_wait_for_hours_wakes_when_it_is_let_go_or_cancelled() {
-        let stops: [fn(&Limiters); 2] =
-            [|it| it.set_cap(Some(1)), |it| it.hold(|all| all.into_iter().collect())];
-        for (stop, is_cancelled) in stops.into_iter().flat_map(|stop| [(stop, false), (stop, true)]) {
+        for is_cancelled in [false, true] {
             let limiters = Arc::<Limiters>::default();
-            let (mut limiter, open) = limiters.open(CopyStream::Incoming(1), true);
-            limiter.admit(FREE_BYTES as usize).unwrap();
-            stop(&limiters);
+            let (mut limiter, open) = limiters.open(Direction::In, true);
+            limiters.set_cap(Some(1));
             let copy = std::thread::spawn(move || (0..10_000).all(|_| limiter.admit(1).is_ok()));
             std::thread::sleep(Duration::from_millis(20));
             assert!(!copy.is_finished());
@@ -164,7 +170,6 @@ mod tests {
                 drop(open);
             } else {
                 limiters.set_cap(None);
-                limiters.hold(|_| BTreeSet::new());
             }
             assert_eq!(copy.join().unwrap(), !is_cancelled);
         }

@@ -124,6 +124,53 @@ pub struct PaceOrder {
     pub calm: Option<Duration>,
 }
 
+/// What copies, comparisons and reading back have had of a member's disk since its last heartbeat.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskUse {
+    pub reads: BulkUse,
+    pub writes: BulkUse,
+    /// Of its log, meanwhile.
+    pub syncs: u32,
+    pub longest_sync: Duration,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BulkUse {
+    pub bytes: u64,
+    /// The time in which any piece was at the disk.
+    pub busy: Duration,
+    /// What the slowest piece took.
+    pub longest: Duration,
+    /// The time in which any piece waited for its turn.
+    pub waited: Duration,
+}
+
+impl BulkUse {
+    pub const NONE: Self =
+        Self { bytes: 0, busy: Duration::ZERO, longest: Duration::ZERO, waited: Duration::ZERO };
+}
+
+/// What they may have, in bytes a second. `None` is no limit.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskRates {
+    pub reads: Option<f64>,
+    pub writes: Option<f64>,
+}
+
+/// Limits the bytes that are on their way to a member, and so the queue that they can form in front of clients' packets.
+#[derive(Clone, Copy, Debug)]
+pub struct Window {
+    pub bytes_per_second: f64,
+    pub queue: Duration,
+}
+
+impl Window {
+    /// For all of its streams together.
+    pub fn bytes(self, round_trip: Duration) -> f64 {
+        self.bytes_per_second * (round_trip + self.queue).as_secs_f64()
+    }
+}
+
 /// The tail of latency while nothing is being copied.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Calm(Duration);

@@ -5,7 +5,7 @@
 //!
 //! - when a gateway's request may start (`admission.rs`), and how it runs once (`forwarded.rs`) and in time (`clock.rs`);
 //! - what the member tells the coordinators' leader, and how it obeys;
-//! - how much copying it takes on (`pace.rs`), and what its store does about a removal (`removal.rs`);
+//! - how much copying it takes on (`pace/`), and what its store does about a removal (`removal.rs`);
 //! - when its log syncs, and its loop pauses (`sync_cycle.rs`);
 //! - when the node gets its next tick (`ticker.rs`).
 //!
@@ -43,7 +43,7 @@ use self::admission::Admission;
 pub use self::admission::LinkId;
 pub use self::forwarded::{Command, Forwarded};
 pub use self::meter::RequestMeter;
-pub use self::pace::Pace;
+pub use self::pace::{Allowance, Pace};
 use self::removal::Removal;
 pub use self::store::MemberStore;
 pub use self::sync_cycle::SyncCycle;

@@ -14,6 +14,7 @@ use std::fs::File;
 use std::io;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use ebb_protocol::ShardId;
@@ -28,6 +29,7 @@ use super::copy_socket::{CopySocket, FileSender};
 use super::direct::open_for_small_reads;
 use super::import::Admission;
 use super::jobs::{Report, Reporter};
+use super::rate_limiter::BULK_READS;
 use super::residency::Residency;
 use super::shadow::Shadow;
 use super::table::{BadTable, Table, TableMeta};
@@ -36,11 +38,9 @@ use crate::memtable::Memtable;
 use crate::rules::take_bytes;
 
 const CHUNK_BYTES: usize = 256 << 10;
-/// A member's streams to other machines share this, so the fewer they are, the quicker each is. Clients' packets queue
-/// behind these bytes in the network.
-pub(super) const BYTES_IN_FLIGHT: usize = 3 << 20;
-const LEAST_WINDOW_BYTES: usize = 512 << 10;
 const PIECE_BYTES: u64 = 512 << 10;
+/// The disk reads this much more while a piece is sent, on one machine and to another.
+const READ_AHEAD_BYTES: [u64; 2] = [512 << 10, 1 << 20];
 /// Pages are dropped in steps of this, and this far behind, since sockets hold on to those that were sent last.
 const UNCACHE_BYTES: u64 = 8 << 20;
 /// The receiver's answer to each table.
@@ -101,7 +101,6 @@ impl Export {
 
     /// Blocks until the receiver has checked everything. It reads from `stream` as well as writing to it.
     pub fn send(mut self, stream: &mut dyn CopySocket, admission: &mut dyn Admission) -> io::Result<()> {
-        FileSender::new(stream)?.set_window(LEAST_WINDOW_BYTES)?;
         let (mut runs, mut damaged) = (Vec::from_iter(self.runs.iter().map(Run::meta)), Vec::new());
         let mut parts = BTreeMap::new();
         for meta in runs.iter_mut().flat_map(|run| &mut run.tables) {
@@ -192,16 +191,20 @@ fn send_file(
     let (mut offset, mut asked_up_to, mut sender) = (range.start, range.start, FileSender::new(stream)?);
     while offset < range.end {
         let piece = admission.admit((range.end - offset).min(PIECE_BYTES) as usize)?;
-        let window = (BYTES_IN_FLIGHT / admission.streams()).max(LEAST_WINDOW_BYTES);
-        let ahead = if sender.set_window(window)? { window } else { LEAST_WINDOW_BYTES };
-        // The disk reads the next part while this one is sent.
-        let ahead = NonZeroU64::new((offset + (piece + ahead) as u64).saturating_sub(asked_up_to));
-        if let Some(bytes) = ahead {
-            let _ = rustix::fs::fadvise(file, asked_up_to, ahead, rustix::fs::Advice::WillNeed);
-            asked_up_to += bytes.get();
+        if sender.is_remote && admission.is_paced() {
+            BULK_READS.wait(piece);
         }
-        if sender.send(file, &mut offset, piece)? == 0 {
-            return Err(io::ErrorKind::UnexpectedEof.into());
+        let (wanted_up_to, began) =
+            (offset + piece as u64 + READ_AHEAD_BYTES[usize::from(sender.is_remote)], Instant::now());
+        if let Some(bytes) = NonZeroU64::new(wanted_up_to.saturating_sub(asked_up_to)) {
+            let _ = rustix::fs::fadvise(file, asked_up_to, Some(bytes), rustix::fs::Advice::WillNeed);
+            asked_up_to = wanted_up_to;
+        }
+        let asking = began.elapsed();
+        match sender.send(file, &mut offset, piece)? {
+            (0, _) => return Err(io::ErrorKind::UnexpectedEof.into()),
+            (sent, reading) if sender.is_remote => BULK_READS.note(sent, asking + reading),
+            _ => {}
         }
         restore_up_to((offset / UNCACHE_BYTES).saturating_sub(1) * UNCACHE_BYTES);
     }

@@ -3,13 +3,21 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
 
 use rustix::net::{getpeername, getsockname};
 
+use super::import::Admission;
+
 /// It stays in the processor's cache between the read and the cipher.
 const BUFFER_BYTES: usize = 128 << 10;
+/// What a socket holds beyond the bytes in the network. More would leave in a burst, whatever the sender's pace.
+const UNSENT_BYTES: usize = 512 << 10;
+/// A smaller window would wait for delayed acknowledgements.
+const FEWEST_SEGMENTS: usize = 6;
+const LARGEST_WINDOW_BYTES: usize = 1 << 29;
 
 /// A socket that blocks.
 pub trait CopySocket: Read + Write + AsFd {
@@ -29,40 +37,69 @@ pub(super) fn joins_two_machines(socket: &dyn CopySocket) -> io::Result<bool> {
     Ok(peer != own && peer.is_some_and(|peer| !peer.is_loopback()))
 }
 
+/// Limits what the source may have in the network. The kernel still sizes the buffer, which a program can't make as large.
+pub(super) fn limit_window(socket: &dyn CopySocket, admission: &dyn Admission) -> io::Result<()> {
+    let info = tcp_info(socket)?;
+    let window = admission.window(Duration::from_micros(info.tcpi_min_rtt.into())).unwrap_or(usize::MAX);
+    let window = window.clamp(FEWEST_SEGMENTS * info.tcpi_advmss as usize, LARGEST_WINDOW_BYTES);
+    set_tcp_option(socket, libc::TCP_WINDOW_CLAMP, window)
+}
+
+#[allow(unsafe_code)]
+fn tcp_info(socket: &dyn CopySocket) -> io::Result<libc::tcp_info> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: it holds only integers, and the kernel writes no more than `length` bytes of it.
+    unsafe {
+        let (mut info, socket) = (std::mem::zeroed::<libc::tcp_info>(), socket.as_fd().as_raw_fd());
+        match libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length)
+        {
+            0 => Ok(info),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+fn set_tcp_option(socket: &dyn CopySocket, option: libc::c_int, value: usize) -> io::Result<()> {
+    let (socket, value) = (socket.as_fd().as_raw_fd(), value as libc::c_int);
+    let length = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the kernel only reads the value.
+    match unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, option, (&raw const value).cast(), length) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 pub(super) struct FileSender<'a> {
     socket: &'a mut dyn CopySocket,
     buffer: Vec<u8>,
-    is_remote: bool,
+    pub is_remote: bool,
 }
 
 impl<'a> FileSender<'a> {
     pub fn new(socket: &'a mut dyn CopySocket) -> io::Result<Self> {
         let buffer = vec![0; if socket.is_encrypted() { BUFFER_BYTES } else { 0 }];
-        Ok(Self { buffer, is_remote: joins_two_machines(socket)?, socket })
-    }
-
-    /// Limits the bytes in the network. Returns whether there is one.
-    pub fn set_window(&self, bytes: usize) -> io::Result<bool> {
-        if self.is_remote {
-            // The kernel doubles it.
-            rustix::net::sockopt::set_socket_send_buffer_size(&*self.socket, bytes / 2)?;
+        let is_remote = joins_two_machines(socket)?;
+        if is_remote {
+            set_tcp_option(socket, libc::TCP_NOTSENT_LOWAT, UNSENT_BYTES)?;
         }
-        Ok(self.is_remote)
+        Ok(Self { buffer, is_remote, socket })
     }
 
-    /// As `sendfile` does.
-    pub fn send(&mut self, file: &File, offset: &mut u64, bytes: usize) -> io::Result<usize> {
+    /// As `sendfile` does. Also returns the time for which it waited for the file.
+    pub fn send(&mut self, file: &File, offset: &mut u64, bytes: usize) -> io::Result<(usize, Duration)> {
+        let mut reading = Duration::ZERO;
         if !self.socket.is_encrypted() {
-            return Ok(rustix::io::retry_on_intr(|| {
-                rustix::fs::sendfile(&*self.socket, file, Some(offset), bytes)
-            })?);
+            let send = || rustix::fs::sendfile(&*self.socket, file, Some(offset), bytes);
+            return Ok((rustix::io::retry_on_intr(send)?, reading));
         }
         for start in (0..bytes).step_by(BUFFER_BYTES) {
-            let part = &mut self.buffer[..BUFFER_BYTES.min(bytes - start)];
+            let (part, began) = (&mut self.buffer[..BUFFER_BYTES.min(bytes - start)], Instant::now());
             file.read_exact_at(part, *offset)?;
+            reading += began.elapsed();
             self.socket.write_all(part)?;
             *offset += part.len() as u64;
         }
-        Ok(bytes)
+        Ok((bytes, reading))
     }
 }

@@ -53,6 +53,8 @@ struct State {
     /// When the latest piece was let through, for each purpose.
     turns: [Option<Instant>; 3],
     is_behind: bool,
+    /// The longest sync and their number, since they were last taken.
+    syncs: (Duration, u32),
 }
 
 impl State {
@@ -72,6 +74,7 @@ impl Governor {
             last_sync: None,
             turns: [None; 3],
             is_behind: false,
+            syncs: (Duration::ZERO, 0),
         }))
     }
 
@@ -89,6 +92,11 @@ impl Governor {
         state.sync_time = (state.sync_time * 3 + (ended - began)) / 4;
         state.quickest_sync = state.quickest_sync.min(ended - began);
         state.last_sync = Some(ended);
+        state.syncs = (state.syncs.0.max(ended - began), state.syncs.1.saturating_add(1));
+    }
+
+    pub fn take_syncs(&self) -> (Duration, u32) {
+        std::mem::take(&mut self.state().syncs)
     }
 
     /// Sleeps until the calling thread may send its next piece to the disk.

@@ -20,11 +20,12 @@ use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::block;
-use super::copy::{BYTES_IN_FLIGHT, FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, row_bytes};
-use super::copy_socket::{CopySocket, joins_two_machines};
+use super::copy::{FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, row_bytes};
+use super::copy_socket::{CopySocket, joins_two_machines, limit_window};
 use super::direct::{self, Appender, BLOCK_BYTES};
 use super::governor::Purpose;
 use super::parts::{PartialCopy, Parts};
+use super::rate_limiter::{BULK_READS, BULK_WRITES};
 use super::table::label::{Contents, Cover};
 use super::table::{BadTable, Table, TableCache, TableMeta, TableWriter};
 use super::tree::Run;
@@ -90,9 +91,14 @@ pub trait Admission {
         Ok(most)
     }
 
-    /// How many copies the member is sending and receiving, with this one.
-    fn streams(&self) -> usize {
-        1
+    /// Whether it keeps to the member's rates for bulk reads and writes.
+    fn is_paced(&self) -> bool {
+        false
+    }
+
+    /// How many bytes a source on another machine may have on their way.
+    fn window(&self, _round_trip: Duration) -> Option<usize> {
+        None
     }
 }
 
@@ -103,10 +109,9 @@ impl Admission for Unlimited {}
 impl Import {
     /// Blocks until the copy is durable.
     pub fn receive(self, stream: &mut dyn CopySocket, admission: &mut dyn Admission) -> Result<DiskCopy> {
-        if joins_two_machines(stream).map_err(at_source)? {
-            // Or a stream that is made to wait would go on filling an ever larger buffer.
-            rustix::net::sockopt::set_socket_recv_buffer_size(&*stream, BYTES_IN_FLIGHT)
-                .map_err(|error| here(error.into()))?;
+        let is_remote = joins_two_machines(stream).map_err(at_source)?;
+        if is_remote {
+            limit_window(stream, admission).map_err(here)?;
         } else {
             // Both ends and every other member's log may share one disk, which no one member's pace can protect.
             Purpose::Copy.adopt();
@@ -136,6 +141,7 @@ impl Import {
             parts: &mut parts,
             stream,
             admission,
+            is_remote,
             unsynced: Vec::new(),
             synced_at: Instant::now(),
             to_check,
@@ -187,28 +193,38 @@ impl Import {
     }
 
     /// Hashes a part as the device has it.
-    fn hash_stored(&self, part: Unchecked) -> io::Result<Xxh3Default> {
+    fn hash_stored(&self, part: Unchecked, is_paced: bool) -> io::Result<Xxh3Default> {
         let file = direct::open_past_cache(&self.partial.path(part.checksum()))?;
         if matches!(part, Unchecked::Kept(_)) {
             // After a failed sync, the kernel's cache holds bytes that the device doesn't.
             file.sync_all()?;
             let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
         }
-        let mut hasher = Xxh3Default::new();
+        let (mut hasher, mut began) = (Xxh3Default::new(), Instant::now());
         direct::read_in_pieces(file, CHECKED_PIECE_BYTES, |piece| {
             hasher.update(piece);
             self.partial.work.fetch_add(1, Relaxed);
+            if is_paced {
+                BULK_READS.note(piece.len(), began.elapsed());
+                BULK_READS.wait(piece.len());
+                began = Instant::now();
+            }
         })?;
         Ok(hasher)
     }
 
     /// Says of each part whether it is sound, until `stop` is set.
-    fn check(&self, parts: mpsc::Receiver<Unchecked>, stop: &AtomicBool) -> Vec<(u128, bool)> {
+    fn check(
+        &self,
+        parts: mpsc::Receiver<Unchecked>,
+        stop: &AtomicBool,
+        is_paced: bool,
+    ) -> Vec<(u128, bool)> {
         let is_sound = |part: Unchecked| {
             let retire = |_: &io::Error| {
                 self.table_cache.volume.retire_bad_sectors(&self.partial.path(part.checksum()));
             };
-            self.hash_stored(part)
+            self.hash_stored(part, is_paced)
                 .inspect_err(retire)
                 .is_ok_and(|hasher| hasher.digest128() == part.checksum())
         };
@@ -288,6 +304,7 @@ struct Attempt<'a> {
     parts: &'a mut Parts,
     stream: &'a mut dyn CopySocket,
     admission: &'a mut dyn Admission,
+    is_remote: bool,
     /// Whole parts that have passed their checksum as they arrived.
     unsynced: Vec<(u128, File)>,
     synced_at: Instant,
@@ -301,11 +318,12 @@ impl Attempt<'_> {
         tables: impl Iterator<Item = (&'t TableMeta, u64)>,
         unchecked: mpsc::Receiver<Unchecked>,
     ) -> Result<TableWriter> {
-        let (import, stop) = (self.import, &AtomicBool::new(false));
+        let (import, stop, is_paced) = (self.import, &AtomicBool::new(false), self.is_paced());
         let pass = Pass::since(super::read_back::now());
         std::thread::scope(move |scope| {
             let checker = std::thread::Builder::new().name("ebb-read-back".into());
-            let checker = checker.spawn_scoped(scope, move || import.check(unchecked, stop)).map_err(here)?;
+            let checker =
+                checker.spawn_scoped(scope, move || import.check(unchecked, stop, is_paced)).map_err(here)?;
             let received = self.receive_rows().and_then(|rows| {
                 let mut missing = tables.filter(|(table, held)| *held < table.bytes);
                 missing.try_for_each(|(table, held)| self.receive_table(table, held)).map(|()| rows)
@@ -326,12 +344,23 @@ impl Attempt<'_> {
         })
     }
 
+    /// Within one machine, no one member's rates can protect the disk.
+    fn is_paced(&self) -> bool {
+        self.is_remote && self.admission.is_paced()
+    }
+
     fn count(&self, bytes: usize) {
         self.import.partial.received_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
     fn admit(&mut self, most: usize) -> Result<usize> {
         let admitted = self.admission.admit(most).map_err(at_source)?;
+        if self.is_remote {
+            limit_window(self.stream, self.admission).map_err(at_source)?;
+        }
+        if self.is_paced() {
+            BULK_WRITES.wait(admitted);
+        }
         self.import.partial.work.fetch_add(1, Relaxed);
         Ok(admitted.clamp(1, most))
     }
@@ -401,13 +430,14 @@ impl Attempt<'_> {
         }
         let mut hasher = Xxh3Default::new();
         if held > 0 {
-            hasher = self.import.hash_stored(Unchecked::Kept(table.checksum)).map_err(here)?;
+            hasher =
+                self.import.hash_stored(Unchecked::Kept(table.checksum), self.is_paced()).map_err(here)?;
             file.seek(io::SeekFrom::Start(held)).map_err(here)?;
         }
-        let is_remote = joins_two_machines(self.stream).map_err(at_source)?;
         let mut left = table.bytes - held;
         let mut appender =
-            Appender::new(&file, left, if is_remote { CACHED_END_BYTES } else { u64::MAX }).map_err(here)?;
+            Appender::new(&file, left, if self.is_remote { CACHED_END_BYTES } else { u64::MAX })
+                .map_err(here)?;
         while left > 0 {
             let space = appender.space();
             let most = left.min(space.len() as u64).min(WRITE_BEHIND_BYTES) as usize;
@@ -419,7 +449,11 @@ impl Attempt<'_> {
                 }
             };
             hasher.update(&space[..piece]);
+            let began = Instant::now();
             appender.advance(piece).map_err(here)?;
+            if self.is_remote {
+                BULK_WRITES.note(piece, began.elapsed());
+            }
             left -= piece as u64;
             if self.synced_at.elapsed() >= SYNC_INTERVAL {
                 appender.flush().map_err(here)?;

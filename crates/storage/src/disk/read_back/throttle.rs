@@ -2,11 +2,12 @@
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::seats::{Reader, Seats};
 use crate::disk::direct::{BLOCK_BYTES, READ_BYTES};
 use crate::disk::governor::GOVERNOR;
+use crate::disk::rate_limiter::BULK_READS;
 
 /// No pause is longer, so that a change of pace takes effect soon.
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
@@ -68,7 +69,8 @@ impl Pacer for Throttled<'_, '_> {
     }
 
     fn pause_after(&mut self, bytes: usize, took: Duration) {
-        let pause = self.throttle.pause_after(bytes, took);
+        BULK_READS.note(bytes, took);
+        let pause = self.throttle.pause_after(bytes, took).max(BULK_READS.take_turn(bytes, Instant::now()));
         if !pause.is_zero() && !self.closing.load(Ordering::Relaxed) {
             self.leave_disk();
             std::thread::sleep(pause);

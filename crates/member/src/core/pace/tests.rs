@@ -1,0 +1,143 @@
+use ebb_protocol::copy::BulkUse;
+
+use super::*;
+
+/// What the disk gives in a second, apart from its cap.
+const DISK_SPEED: f64 = 800e6;
+
+/// One that receives all that its pace and its disk's cap allow.
+struct Machine {
+    pace: Pace,
+    now: Time,
+    answered: Answered,
+    allowance: Allowance,
+    cap: f64,
+}
+
+/// Means over 100 s, after as long to settle.
+#[derive(Debug, Default)]
+struct Run {
+    bytes_per_second: f64,
+    /// The part of the time for which the cap stalled the disk.
+    stalled: f64,
+    share: f64,
+}
+
+impl Machine {
+    fn restarted(cap: f64) -> Self {
+        let (pace, now, answered, allowance) = Default::default();
+        Self { pace, now, answered, allowance, cap }
+    }
+
+    fn calm_at(millis: u64, cap: f64) -> Self {
+        let mut machine = Self::restarted(cap);
+        (0..20).for_each(|_| machine.beat(Some(millis), BulkUse::NONE));
+        machine.drain(0, None);
+        machine
+    }
+
+    fn drain(&mut self, calm_millis: u64, bytes_per_second: Option<u64>) {
+        let calm = Some(Duration::from_millis(calm_millis));
+        self.pace.obey(PaceOrder { bytes_per_second, is_paused: false, calm });
+    }
+
+    fn beat(&mut self, millis: Option<u64>, writes: BulkUse) {
+        let (took, requests) = (Duration::from_millis(millis.unwrap_or(0)), millis.map_or(0, |_| 100));
+        let square = u128::from(requests) * Answered::square_of(took);
+        let more = Answered::new(requests, requests * took.as_micros() as u64, square);
+        self.answered.add_between(Answered::default(), more);
+        self.now += HEARTBEAT_INTERVAL;
+        self.pace.observe(self.now, self.answered, None);
+        let (syncs, longest_sync) = (requests as u32, writes.longest.max(Duration::from_millis(1)));
+        self.allowance =
+            self.pace.steer(self.now, DiskUse { writes, syncs, longest_sync, ..DiskUse::default() });
+    }
+
+    /// `millis` is the clients' latency at a rate.
+    fn run(&mut self, millis: impl Fn(f64) -> Option<u64>) -> Run {
+        let mut run = Run::default();
+        for heartbeat in 0..800 {
+            let wanted = self.allowance.disk.writes.unwrap_or(f64::MAX).min(DISK_SPEED);
+            let rate = wanted.min(self.cap);
+            let stalled = 1.0 - rate / wanted;
+            let busy = HEARTBEAT_INTERVAL.mul_f64((rate / DISK_SPEED + stalled).min(1.0));
+            // The cap hands out its bytes ten times a second.
+            let longest = Duration::from_secs_f64(0.001 + stalled / 10.0);
+            let bytes = (rate * HEARTBEAT_INTERVAL.as_secs_f64()) as u64;
+            self.beat(millis(rate), BulkUse { bytes, busy, longest, waited: HEARTBEAT_INTERVAL - busy });
+            if heartbeat >= 400 {
+                run.bytes_per_second += rate / 400.0;
+                run.stalled += stalled / 400.0;
+                run.share += self.pace.share() / 400.0;
+            }
+        }
+        run
+    }
+}
+
+#[test]
+fn it_stays_just_under_the_cap_of_a_disk() {
+    for cap in [20e6, 125e6, 250e6, 600e6] {
+        let run = Machine::calm_at(2, cap).run(|_| Some(2));
+        assert!(run.bytes_per_second > 0.9 * cap && run.stalled < 0.03, "{run:?} under {cap}");
+    }
+}
+
+#[test]
+fn it_follows_a_cap_that_rises_or_falls() {
+    let mut machine = Machine::calm_at(2, 100e6);
+    for cap in [100e6, 500e6, 200e6] {
+        machine.cap = cap;
+        let run = machine.run(|_| Some(2));
+        assert!(run.bytes_per_second > 0.9 * cap && run.stalled < 0.1, "{run:?} under {cap}");
+    }
+}
+
+#[test]
+fn it_settles_where_latency_starts_to_suffer() {
+    for knee in [400e6, 600e6] {
+        let run = Machine::calm_at(20, f64::MAX).run(|rate| Some(if rate > knee { 60 } else { 22 }));
+        assert!((0.7..1.1).contains(&(run.bytes_per_second / knee)), "{run:?}, with a knee at {knee}");
+    }
+}
+
+#[test]
+fn latency_that_copies_do_not_cause_slows_them_but_never_stops_them() {
+    let run = Machine::calm_at(20, f64::MAX).run(|_| Some(500));
+    assert!((0.3..0.4).contains(&(run.bytes_per_second / DISK_SPEED)), "{run:?}");
+}
+
+#[test]
+fn the_bytes_on_their_way_make_a_queue_that_clients_tolerate() {
+    for link in [25e6, 120e6, 600e6] {
+        let mut machine = Machine::calm_at(2, link);
+        machine.run(|_| Some(2));
+        let round_trip = Duration::from_millis(1);
+        let seconds = machine.allowance.window.unwrap().bytes(round_trip) / link;
+        assert!((0.002..0.003).contains(&seconds), "{seconds} s at {link}");
+    }
+}
+
+#[test]
+fn nothing_is_held_back_without_clients() {
+    let mut machine = Machine::calm_at(20, f64::MAX);
+    machine.run(|_| None);
+    assert!(matches!(
+        machine.allowance,
+        Allowance { disk: DiskRates { reads: None, writes: None }, window: None }
+    ));
+}
+
+#[test]
+fn a_member_that_has_restarted_goes_by_the_clusters_calm_latency() {
+    let mut machine = Machine::restarted(f64::MAX);
+    machine.drain(40, None);
+    assert!(machine.run(|_| Some(50)).share > 0.99);
+}
+
+#[test]
+fn a_fixed_rate_is_not_reduced() {
+    let mut machine = Machine::calm_at(20, f64::MAX);
+    machine.drain(0, Some(1 << 20));
+    assert!(machine.run(|_| Some(500)).share > 0.99 && machine.allowance.disk.writes.is_none());
+}
