@@ -164,3 +164,26 @@ We first listed this as what no gateway can tell. But doubting every nameless cl
 | **Doubt every client but a pool** | Kept, since a refusal is better than a reorder. It removes a condition, and covers redis-rs's transactions and other libraries' reads, which had the same gap |
 
 So a nameless loop that repeats one request gets `UNCERTAIN not run` for 4 s in each move. Requests that differ lose nothing.
+
+That had a cost which we hadn't foreseen, and `maintenances_close_every_endpoint` found it. A script that keeps starting at a sealed gateway is redirected in each run. Each refused run renewed the fence, so none got in.
+A nameless connection's first request, if it comes alone, now goes to the unlisted port, where its ticket needs no fence. Only a call of a connection that has stayed there is doubted. For other clients, no ticket is issued while an equal fence stands, so that the fence ends.
+
+## Counts after those fixes
+
+`generators/hand_overs` made 2,314 moves with 21 seeds, on three builds in a row that had all four fixes, at a load of 20 to 140 on 32 cores. **None doubled or reordered a write, and no scan was wrong.** 459 had a failed write.
+Two runs failed: in one a scan of valkey-glide took over 20 s, and in the other a maintenance was refused.
+
+| Client, of 178 moves each | With a failed write | Nameless | With RESP2 |
+| --- | --- | --- | --- |
+| redis-py | 11 | 29 | 7 |
+| asyncio | 0 | 21 | |
+| ioredis | 56 | 55 | |
+| ioredis 5 | 53 | | |
+| node-redis | 0 | 13 | 151 |
+| redis-rs | 51 | | |
+| valkey-glide | 12 | | |
+
+The load was lower than for the earlier counts, so the shares don't compare. Most of ioredis's errors were for `ONCE`, and most of redis-rs's came as it woke from an idle move.
+Some of those were needless: its calls behind the first redirect were refused until it had a map, though their tickets keep the order. They are now redirected too. The core's test shows that, but 80 idle moves of the real client had no error either before or after.
+
+The simulator then found [one more reorder](bugs/ended-spread-runs-a-call-ahead-of-its-redirects.md), whose fix came after these runs.

@@ -16,11 +16,13 @@ use ebb_protocol::guard::Guard;
 
 use super::redirecting::{OVERTAKEN, Target};
 use super::verdict::Gate;
-use super::{Backend, Connection, Socket};
+use super::{Backend, Connection, FREEZE, Socket};
 use crate::moves::{Answer, Cohort, DELIVER_WITHIN, Redirect, TICKETS_KEPT_FOR};
 
 /// A connection is closed after this long unused.
 const KEPT_IDLE: Duration = Duration::from_secs(1);
+/// A client that has run for this long, and hasn't followed a redirect, has given it to its program as an error.
+const TO_RESEND: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -41,12 +43,23 @@ struct Unfollowed {
     /// With when the successor was asked.
     asked: Option<(Answer, Time)>,
     is_to_be_asked: bool,
+    /// Its hand-over has ended, so a later request could run here.
+    is_overtakable: bool,
+    /// When such a one first came.
+    held_since: Option<Time>,
 }
 
 impl Closing {
     pub fn note_redirect(&mut self, to: SocketAddr, digest: u64, now: Time) {
-        self.unfollowed =
-            Some(Box::new(Unfollowed { to, digest, sent_at: now, asked: None, is_to_be_asked: false }));
+        self.unfollowed = Some(Box::new(Unfollowed {
+            to,
+            digest,
+            sent_at: now,
+            asked: None,
+            is_to_be_asked: false,
+            is_overtakable: false,
+            held_since: None,
+        }));
     }
 
     pub fn has_a_question(&self) -> bool {
@@ -58,7 +71,23 @@ impl Closing {
         self.ended_at.is_some()
     }
 
+    /// Due when its hand-over has ended, and the gateway goes on serving it.
+    pub fn note_return(&mut self, now: Time) {
+        self.unfollowed.iter_mut().for_each(|it| it.is_overtakable = true);
+        self.awaits_a_resend(now);
+    }
+
+    /// Whether a request that started now could pass a redirected one.
+    pub fn holds_later_requests(&mut self, now: Time) -> bool {
+        self.unfollowed
+            .take_if(|it| it.is_overtakable && now >= *it.held_since.get_or_insert(now) + TO_RESEND);
+        self.unfollowed.as_ref().is_some_and(|it| it.is_overtakable) && self.awaits_a_resend(now)
+    }
+
     fn awaits_a_resend(&mut self, now: Time) -> bool {
+        // A successor that has stood still for that long starts nothing more for the connections that it had.
+        let is_silent = |(answer, at): &(Answer, Time)| answer.get().is_none() && now >= *at + FREEZE;
+        self.unfollowed.take_if(|it| it.is_overtakable && it.asked.as_ref().is_some_and(is_silent));
         self.unfollowed.take_if(|it| {
             let has_come =
                 it.asked.as_ref().and_then(|(answer, _)| answer.get()).is_some_and(|it| it == &[true]);
@@ -119,7 +148,9 @@ impl<S> Connection<S> {
             let answer = backend.moves(|moves, now| {
                 let can_ask = moves.features.has(Feature::RedirectFences);
                 can_ask.then(|| moves.applications.ask_whether_followed(it.to, redirect, now))
-            })?;
+            });
+            // Until it can ask, it holds later requests for as long as it would for a silent successor.
+            let answer = answer.or_else(|| it.is_overtakable.then(Answer::default))?;
             Some(Box::new(Unfollowed { asked: Some((answer, now)), is_to_be_asked: false, ..*it }))
         });
     }

@@ -182,7 +182,11 @@ impl<S: Socket> Connection<S> {
             let end = (self.last_read + self.pauses.closing_silence()).min(lifted_at + STREAM_AFTER);
             departure.is_redirected |= departure.order.stage == Stage::CutOff && self.deferred.is_some();
             let is_turned_away = departure.is_redirected || departure.state == State::Refusing;
-            if !is_turned_away || end <= now && self.has_no_backlog() && !self.is_readable {
+            let is_answered = self.has_no_backlog() && !self.is_readable && !self.holds_redirects();
+            if !is_turned_away || end <= now && is_answered {
+                if self.may_send_ahead() {
+                    self.closing.note_return(now);
+                }
                 self.replies.release_refusal();
                 self.replies.fails_scans = false;
                 let has_left =

@@ -84,7 +84,12 @@ impl<S> Connection<S> {
                 let Some(mut departure) = self.departure.take() else {
                     let stray = self
                         .gate_stray(request, backend, since, now)
-                        .or(self.holds_redirects().then_some(Gate::Wait));
+                        .or(self.holds_redirects().then_some(Gate::Wait))
+                        .or_else(|| {
+                            let is_held = self.closing.holds_later_requests(now);
+                            let refusal = || Gate::SendAway(Bytes::from_static(OUT_OF_TURN));
+                            is_held.then(|| if may_wait(self) { Gate::Wait } else { refusal() })
+                        });
                     return stray
                         .unwrap_or_else(|| self.check_tickets(request, may_wait(self), backend, now));
                 };

@@ -267,10 +267,12 @@ impl Tickets {
         answer
     }
 
-    /// Whether that request has come, or is no longer awaited.
+    /// Whether that request has come and ended, or is no longer awaited.
     pub fn has_come(&self, from: SocketAddr, Redirect { caller, connection, digest }: Redirect) -> bool {
         let equal = [&self.by_digest, &self.void_by_digest].map(|it| numbers(it, digest ^ caller.hash()));
-        equal.into_iter().flatten().all(|it| self.all[&it].origin != (from, connection))
+        let is_running = |it: &Ticket| matches!(&it.state, State::Running(run) if run.strong_count() > 0);
+        let open = equal.into_iter().flatten().map(|it| &self.all[&it]);
+        open.chain(self.all.values().filter(|it| is_running(it))).all(|it| it.origin != (from, connection))
     }
 
     /// Whether an equal call would now be refused.

@@ -4,7 +4,8 @@ use rayon::prelude::*;
 
 #[test]
 fn a_hand_over_doubles_and_reorders_nothing() {
-    (0..100).into_par_iter().for_each(|seed| {
+    // In the last two, a spread ends before its redirects have been followed.
+    (0..100).into_par_iter().chain([8_800_086, 8_803_665]).for_each(|seed| {
         let summary =
             ebb_sim::connections::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
         assert!(summary.acknowledged_writes > 0, "seed {seed}");
