@@ -38,12 +38,14 @@ pub enum GatewayName {
     Host(String),
     /// Each control machine has one.
     Endpoint(IpAddr),
+    /// One on an application's machine, as `TOKEN@MACHINE`.
+    Local(String),
 }
 
 impl fmt::Display for GatewayName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Host(host) => f.write_str(host),
+            Self::Host(name) | Self::Local(name) => f.write_str(name),
             Self::Endpoint(ip) => write!(f, "endpoint at {ip}"),
         }
     }

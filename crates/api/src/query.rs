@@ -132,6 +132,8 @@ pub enum Query {
     History {
         cluster: Option<String>,
     },
+    /// Answered with a [`LocalGatewayAnswer`](crate::LocalGatewayAnswer).
+    LocalGateway(Box<crate::LocalGatewayCall>),
 }
 
 /// Which objects a watch copies.

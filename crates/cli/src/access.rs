@@ -3,7 +3,8 @@
 use anyhow::Result;
 use clap::{Subcommand, ValueEnum};
 use ebb_api::{
-    CallerRole, Client, Command, Credentials, Error, Grant, Home, Outcome, Period, TokenCommand, UserChange,
+    CallerRole, Client, Command, Credentials, Error, GatewayScope, Grant, Home, Outcome, Period,
+    TokenCommand, UserChange,
 };
 use serde_json::json;
 
@@ -14,7 +15,7 @@ use crate::{outcome, view};
 /// Commands about who may do what.
 #[derive(Subcommand)]
 pub enum Access {
-    /// Make or end a token, for a person, a program or a new host
+    /// Make or end a token, for a person, a program, a new host or a gateway
     #[command(subcommand)]
     Token(Token),
     /// Print the certificate of the authority, which TLS clients must trust
@@ -38,7 +39,7 @@ pub enum Access {
 
 #[derive(Subcommand)]
 pub enum Token {
-    /// Print a new token file, for `ebb connect` or `ebb agent`
+    /// Print a new token file, for `ebb connect`, `ebb agent` or `ebb gateway`
     Create {
         /// What the ledger, events and the audit will call its holder
         name: String,
@@ -47,6 +48,12 @@ pub enum Token {
         /// Only for clusters with these labels, such as tier=silver
         #[arg(short = 'l', long)]
         selector: Option<String>,
+        /// With the role gateway: the cluster that it serves
+        #[arg(long, required_if_eq("role", "gateway"), conflicts_with = "selector")]
+        cluster: Option<String>,
+        /// With the role gateway: the users who may log in there
+        #[arg(long = "user", value_name = "USER", value_delimiter = ',', required_if_eq("role", "gateway"))]
+        users: Vec<String>,
         /// How long it lasts, such as 12h or 30d [default: until it is revoked]
         #[arg(long, value_name = "TIME")]
         ttl: Option<Period>,
@@ -106,6 +113,8 @@ pub enum Role {
     Admin,
     /// Only makes a machine a host
     Join,
+    /// Only runs `ebb gateway`, for some users of one cluster
+    Gateway,
 }
 
 pub async fn run(home: &Home, action: Access, format: Format) -> Result<()> {
@@ -146,16 +155,26 @@ pub async fn run(home: &Home, action: Access, format: Format) -> Result<()> {
             client.command(Command::Token(TokenCommand::Revoke { name }), mode.dry_run).await?,
             format,
         ),
-        Access::Token(Token::Create { name, role, selector, ttl, mode }) => {
+        Access::Token(Token::Create { name, role, selector, cluster, users, ttl, mode }) => {
             let role = match role {
                 Role::Viewer => CallerRole::Viewer,
                 Role::Operator => CallerRole::Operator,
                 Role::Admin => CallerRole::Admin,
                 Role::Join => CallerRole::Join,
+                Role::Gateway => CallerRole::Gateway,
+            };
+            let ttl = ttl.map(|it| it.0);
+            let create = match (role, cluster) {
+                (CallerRole::Gateway, Some(cluster)) => {
+                    let scope = GatewayScope { cluster, users: users.into_iter().collect() };
+                    TokenCommand::CreateForGateways { name, scope, ttl }
+                }
+                (_, None) if users.is_empty() => {
+                    TokenCommand::Create { grant: Grant { name, role, selector }, ttl }
+                }
+                _ => return Err(Error::invalid("--cluster and --user go only with --role gateway").into()),
             };
             let ca_pem = client.authority().await?;
-            let create =
-                TokenCommand::Create { grant: Grant { name, role, selector }, ttl: ttl.map(|it| it.0) };
             let mut outcome = client.command(Command::Token(create), mode.dry_run).await?;
             outcome.secret = outcome.secret.map(|token| Credentials { token, ca_pem }.text());
             show_secret(outcome, "tokenFile", format)

@@ -46,6 +46,8 @@ pub enum Action {
     Diagnose(crate::diagnose::Diagnose),
     #[command(flatten)]
     Access(crate::access::Access),
+    /// Serve a cluster's clients on this machine, one network hop from their data
+    Gateway(crate::gateway::Options),
     /// Make, list and check backups
     #[command(subcommand)]
     Backup(crate::backup::Backup),

@@ -13,6 +13,7 @@ mod diagnose;
 mod exit;
 mod export;
 mod flags;
+mod gateway;
 mod import;
 mod install;
 pub mod lab;
@@ -60,6 +61,7 @@ pub fn main() -> ExitCode {
             home().and_then(|home| block_on(diagnose::run(&Client::for_home(&home)?, action, format)))
         }
         Action::Access(action) => home().and_then(|home| block_on(access::run(&home, action, format))),
+        Action::Gateway(options) => home().and_then(|home| gateway::run(home, options)),
         Action::Backup(action) => block_on(backup::run(home, action, format)),
         Action::Restore(options) => {
             home().and_then(|home| block_on(backup::restore(&Client::for_home(&home)?, options, format)))

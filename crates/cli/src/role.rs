@@ -76,14 +76,14 @@ fn set_priority(serves_many: bool) {
     }
 }
 
-fn start_logging(level: Level) {
+pub fn start_logging(level: Level) {
     let format = tracing_subscriber::fmt().with_ansi(false).with_target(false);
     // Otherwise a line that can't be written, as on a full disk, is a panic.
     format.log_internal_errors(false).with_max_level(level).with_writer(std::io::stderr).init();
 }
 
 /// In any build. A task that panics would otherwise leave a process that looks alive and does half its job.
-fn abort_on_panic() {
+pub fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);

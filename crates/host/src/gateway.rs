@@ -6,6 +6,7 @@
 mod channel;
 mod clock;
 pub(crate) mod folder;
+pub mod local;
 pub(crate) mod logins;
 pub(crate) mod maintenance;
 mod succession;
@@ -225,6 +226,20 @@ async fn keep_reporting(
     }
 }
 
+/// Answers the requests that have started, so that no client sends one again.
+async fn stop(services: &BTreeMap<String, Service>) {
+    services.values().for_each(Service::stop);
+    let empty = async {
+        for service in services.values() {
+            while !service.is_empty().await {
+                sleep(BATCH).await;
+            }
+        }
+        sleep(ebb_gateway::connection::TO_READ_REPLIES).await;
+    };
+    let _ = tokio::time::timeout(STOPS_WITHIN, empty).await;
+}
+
 impl Front {
     async fn start(
         host: Option<&Settings>,
@@ -280,18 +295,8 @@ impl Front {
         Ok(front)
     }
 
-    /// Answers the requests that have started, so that no client sends one again.
     async fn stop(&self) {
-        self.services.values().for_each(Service::stop);
-        let empty = async {
-            for service in self.services.values() {
-                while !service.is_empty().await {
-                    sleep(BATCH).await;
-                }
-            }
-            sleep(ebb_gateway::connection::TO_READ_REPLIES).await;
-        };
-        let _ = tokio::time::timeout(STOPS_WITHIN, empty).await;
+        stop(&self.services).await
     }
 
     async fn follow(&mut self, client: &Client) -> ! {

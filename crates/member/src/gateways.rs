@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use tracing::debug;
 
 use crate::core::LinkId;
+use crate::guests::Pass;
 use crate::member::Member;
 use crate::turns::Turns;
 
@@ -22,6 +23,8 @@ const KEPT_BUFFER_BYTES: usize = 64 << 10;
 /// A larger request stays in its socket until there is room for it, and only so many bytes of them are read at once.
 const LARGE_BYTES: usize = 256 << 10;
 const INTAKE_BYTES: usize = 12 << 20;
+/// The largest transaction, and as much again of watched keys.
+const LONGEST_FROM_A_GUEST: usize = 80 << 20;
 /// A gateway that stops in the middle of one holds up the others for no longer.
 const LONGEST_INTAKE: Duration = Duration::from_secs(1);
 
@@ -74,7 +77,13 @@ impl Gateways {
     }
 }
 
-pub async fn serve(member: Rc<Member>, socket: Socket) {
+/// A guest comes with a pass, and its link lasts only `until_ended`.
+pub async fn serve(
+    member: Rc<Member>,
+    socket: Socket,
+    pass: Option<Pass>,
+    until_ended: impl Future<Output = ()>,
+) {
     let Ok(socket) = LinkSocket::new(socket) else { return };
     let gateways = &member.gateways;
     gateways.last_link.update(|last| last + 1);
@@ -84,7 +93,8 @@ pub async fn serve(member: Rc<Member>, socket: Socket) {
     let Err(error) = tokio::select! {
         biased;
         ended = write_answers(&member, id, &link, &socket) => ended,
-        ended = read_requests(&member, id, &socket) => ended,
+        ended = read_requests(&member, id, &socket, pass) => ended,
+        () = until_ended => Err(NetError::Refused("its token has ended")),
     };
     debug!("a gateway's link ended: {error}");
     gateways.links.borrow_mut().remove(&id);
@@ -95,6 +105,7 @@ async fn read_requests(
     member: &Rc<Member>,
     link: LinkId,
     socket: &LinkSocket,
+    mut pass: Option<Pass>,
 ) -> Result<Infallible, NetError> {
     let gateways = &member.gateways;
     let mut frames = FrameReader::new(socket);
@@ -107,6 +118,9 @@ async fn read_requests(
         while !member.node.borrow().has_room_for(link) {
             gateways.flushed.notified().await;
         }
+        if pass.is_some() && frames.next_length().await? > LONGEST_FROM_A_GUEST {
+            return Err(NetError::Refused("the request is longer than any client's"));
+        }
         let (first, _permit) = read_request(member, &mut frames).await?;
         let mut next = Some(first);
         gateways.turns.wait().await;
@@ -117,7 +131,10 @@ async fn read_requests(
             gateways.turns.note_request(core.now());
             let unread_for = core.now().saturating_sub(busy_since);
             core.note_unread_for(unread_for);
-            core.take(link, forward);
+            match &mut pass {
+                Some(pass) => pass.submit(&mut core, link, forward)?,
+                None => core.take(link, forward),
+            }
             next = if gateways.turns.is_over() { None } else { frames.buffered()? };
         }
     }

@@ -11,6 +11,7 @@ mod control;
 mod copies;
 pub mod core;
 mod gateways;
+mod guests;
 mod huge_pages;
 mod limiter;
 mod load;

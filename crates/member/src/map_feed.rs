@@ -35,6 +35,7 @@ const CUT_OFF_AFTER: Duration = Duration::from_secs(2);
 const LATENESS: Duration = Duration::from_secs(1);
 /// Every gateway asks far more often, so this one's machine has gone.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+const LONGEST_QUESTION_OF_A_GUEST: usize = 16;
 /// The shards that aren't recounted by then go by their totals.
 const RECOUNT_FOR: Duration = Duration::from_millis(200);
 
@@ -238,4 +239,28 @@ async fn recount(member: &Member) -> Recounts {
     };
     let _ = timeout(RECOUNT_FOR, all).await;
     recounts
+}
+
+/// A guest may only follow the map and count keys. It is told of no gateway, since its clients are to stay with it.
+pub async fn serve_guest(member: &Member, stream: Stream) -> Result<(), NetError> {
+    let (mut reader, mut writer) = member.endpoint.framed(ebb_net::GATEWAY, stream);
+    let (mut changed, mut sent) = (member.map_feed.changed.subscribe(), View::default());
+    changed.mark_changed();
+    loop {
+        let question = async {
+            match reader.next_length().await? {
+                ..=LONGEST_QUESTION_OF_A_GUEST => reader.next().await,
+                _ => Err(NetError::Refused("the question is too long")),
+            }
+        };
+        match timeout(ABANDONED_AFTER, question).await.map_err(|_| NetError::TimedOut)?? {
+            Question::Map => {
+                let mut view = timeout(LONGEST_POLL, changed.changed()).await.ok().and_then(|_| view(member));
+                view.iter_mut().flat_map(|it| &mut it.members).for_each(|it| it.gateway = Presence::Absent);
+                writer.send(&news(member, view.map(|view| sent.advance_to(view)))).await?;
+            }
+            Question::KeysByShard => writer.send(&led_keys(member, &recount(member).await)).await?,
+            _ => return Err(NetError::Refused("only a host's gateway may say that")),
+        }
+    }
 }

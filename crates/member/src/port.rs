@@ -1,15 +1,18 @@
-//! The member's one port, which peers, gateways and Redis clients share. The first byte tells a client from the rest.
+//! The member's one port, which peers, gateways and Redis clients share. The first byte tells a client and a guest from the rest.
 //!
 //! Clients' maps name the hosts' gateways, so few come here. Those that do are served by a gateway inside this
 //! process, which starts with the first of them. It and the strangers each get a quarter of the descriptors at most.
 
 use std::cell::OnceCell;
+use std::future::pending;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_net::leader::PULSE_INTERVAL;
-use ebb_net::{Channel, Handshake, LocalListener, MAGIC, NetError, Place, Stream, Unauthenticated, relay};
+use ebb_net::{
+    Channel, GUEST_MAGIC, Handshake, LocalListener, MAGIC, NetError, Place, Stream, Unauthenticated, relay,
+};
 use ebb_protocol::recovery::Survey;
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream};
@@ -19,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use crate::clients::Clients;
+use crate::guests::Guests;
 use crate::member::Member;
 use crate::revocations::{self, Revocations};
 use crate::{copies, gateways, map_feed, metrics, peers};
@@ -30,14 +34,16 @@ const PROBE_AFTER: Duration = Duration::from_secs(300);
 struct Port {
     member: Rc<Member>,
     clients: OnceCell<Rc<Clients>>,
+    guests: Rc<Guests>,
     revocations: Mutex<Revocations>,
 }
 
 pub async fn listen(member: Rc<Member>, listener: TcpListener) {
     let revocations = Mutex::new(Revocations::open(&member));
     spawn_local(member.endpoint.keyring().clone().keep_current());
+    let guests = Guests::new(&member.launch);
     let (port, unauthenticated) =
-        (Rc::new(Port { member, clients: OnceCell::new(), revocations }), Unauthenticated::default());
+        (Rc::new(Port { member, clients: OnceCell::new(), guests, revocations }), Unauthenticated::default());
     // Before the first connection is taken, after which a peer looks for it.
     match LocalListener::bind(port.member.launch.address) {
         Ok(local) => drop(spawn_local(listen_locally(port.clone(), local))),
@@ -84,7 +90,9 @@ impl Port {
         let Some(Ok(Ok(1))) = place.hold(timeout(FIRST_BYTE_WITHIN, stream.peek(&mut first))).await else {
             return;
         };
-        if first[0] != MAGIC {
+        if first[0] == GUEST_MAGIC {
+            return self.guests.serve(&self.member, stream, place).await;
+        } else if first[0] != MAGIC {
             if let Err(error) = self.serve_client(stream, from, place).await {
                 debug!("cannot serve a client: {error}");
             }
@@ -107,7 +115,7 @@ impl Port {
         drop(place);
         match peer.channel {
             Channel::Shard => peers::serve(member, peer, stream.into_socket()).await,
-            Channel::Gateway => gateways::serve(member, stream.into_socket()).await,
+            Channel::Gateway => gateways::serve(member, stream.into_socket(), None, pending()).await,
             Channel::Copy => copies::serve(member, peer, stream).await,
             Channel::Backup => drop(Box::pin(crate::backup::serve(member, peer, stream)).await),
             Channel::Relay => {
@@ -115,7 +123,8 @@ impl Port {
                 let _ = relay::serve(&member.endpoint, stream, address_of).await;
             }
             Channel::Metrics => {
-                // `ebb user` takes the answer for proof of this.
+                // `ebb user` takes the answer for proof of this, and so does `ebb token`.
+                self.guests.catch_up();
                 if let Some(clients) = self.clients.get() {
                     clients.catch_up().await;
                 }

@@ -1,10 +1,13 @@
 //! The one place where a process dials and accepts its peers.
 
+pub(crate) mod guests;
+
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ebb_protocol::guests::TokenId;
 use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::{BootId, ClusterId, MemberId};
 use ebb_tls::{Established, Holder, Keyring};
@@ -37,6 +40,8 @@ pub struct Endpoint {
     /// Where a member listens.
     own_ip: Option<IpAddr>,
     paths: Arc<Paths>,
+    /// It is a guest, and its key is this token's.
+    token: Option<TokenId>,
 }
 
 /// A connection whose ends have yet to say hello.
@@ -83,7 +88,7 @@ impl Endpoint {
         keyring: &Keyring,
     ) -> Self {
         let party = Arc::new(Party::new(cluster, member, boot, peer_key));
-        Self { party, keyring: keyring.clone(), cuts: None, own_ip: None, paths: Arc::default() }
+        Self { party, keyring: keyring.clone(), cuts: None, own_ip: None, paths: Arc::default(), token: None }
     }
 
     pub fn for_member(launch: &MemberLaunch, boot: BootId, keyring: &Keyring) -> Self {
@@ -118,6 +123,9 @@ impl Endpoint {
     ) -> Result<(Handshake, Stream), NetError> {
         in_time(async {
             self.gate(member).opened().await;
+            if let Some(token) = self.token {
+                return self.dial_as_guest(token, member, address, channel).await;
+            }
             if let Some(link) = self.dial_locally(member, address, channel).await {
                 return Ok(link);
             }

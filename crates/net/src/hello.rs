@@ -113,6 +113,11 @@ impl Party {
         Self { cluster, member, boot, key: hmac::Key::new(hmac::HMAC_SHA256, peer_key.as_bytes()) }
     }
 
+    /// The same process, to those who have this key.
+    pub fn with_key(&self, key: &str) -> Self {
+        Self::new(self.cluster, self.member, self.boot, key)
+    }
+
     pub fn hello(&self, to: MemberId, channel: Channel, holder: Holder, binding: &[u8]) -> Hello {
         let tag = hmac::sign(&self.key, &signed_text(binding, self.member));
         Hello {

@@ -24,6 +24,7 @@ mod stopwatch;
 mod unauthenticated;
 
 pub use cuts::Gate;
+pub use endpoint::guests::{GUEST_MAGIC, GuestChannel};
 pub use endpoint::{Endpoint, GATEWAY, MAGIC, OPERATOR};
 pub use error::NetError;
 pub use frame::{FrameError, FrameReader, FrameWriter};

@@ -38,6 +38,7 @@ const LONGEST_WINDOW: Duration = Duration::from_secs(15);
 
 /// A gateway that has been silent for this long has missed several reports.
 const GATEWAY_SILENCE: Duration = Duration::from_secs(10);
+const MOST_GATEWAYS: usize = 100_000;
 
 /// Of the members that answered.
 pub type Answers = BTreeMap<MemberId, (BootId, MemberMetrics)>;
@@ -148,6 +149,15 @@ impl Collector {
 
     pub fn note_gateway(&self, report: GatewayReport) {
         lock(&self.gateways).insert(report.from.clone(), (Instant::now(), report));
+    }
+
+    /// Gateways on applications' machines name themselves, so there could be any number.
+    pub fn has_room_for(&self, gateway: &GatewayName) -> bool {
+        let mut gateways = lock(&self.gateways);
+        if gateways.len() >= MOST_GATEWAYS {
+            gateways.retain(|_, (at, _)| at.elapsed() < GATEWAY_SILENCE);
+        }
+        gateways.len() < MOST_GATEWAYS || gateways.contains_key(gateway)
     }
 
     /// Those that serve the cluster, and are not silent.

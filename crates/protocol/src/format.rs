@@ -44,6 +44,9 @@ pub enum Feature {
 
     /// The coordinators place client addresses at gateways, in a table that they publish.
     ClientTable,
+
+    /// Tokens have the role `gateway`, and members take links from their holders.
+    LocalGateways,
 }
 
 impl Feature {

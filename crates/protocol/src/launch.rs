@@ -77,7 +77,7 @@ pub struct Directory {
     /// Who may log in at a member's own port.
     #[serde(default)]
     pub users: crate::users::Users,
-    /// While passwords overlap: the id of this machine's boot, and when that was by the orchestrator's clock, from 1970.
+    /// While a password or a token has an end: the id of this machine's boot, and when that was by the orchestrator's clock, from 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub booted: Option<(String, std::time::Duration)>,
 }

@@ -14,6 +14,7 @@ pub mod expiry;
 pub mod format;
 pub mod fragments;
 pub mod guard;
+pub mod guests;
 pub mod hashed;
 mod ids;
 pub mod key_map;

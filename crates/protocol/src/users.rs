@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::guests::GatewayToken;
+
 /// Whom a client logs in as if it gives only a password.
 pub const DEFAULT_USER: &str = "default";
 /// Asks to be shown a cluster of one node, as the user whose password it gives.
@@ -42,6 +44,9 @@ pub struct Users {
     /// As the spec says.
     #[serde(default)]
     pub need_tls: bool,
+    /// The valid ones, by name. They are here so that members learn of a revocation as they do of a removal.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub gateway_tokens: Arc<BTreeMap<String, GatewayToken>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

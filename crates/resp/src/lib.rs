@@ -22,6 +22,7 @@ mod session;
 mod table;
 mod topology;
 mod transaction;
+mod vetting;
 mod watch;
 
 use std::net::SocketAddr;

@@ -41,7 +41,7 @@ impl Work {
         MAX_REWRITTEN_BYTES.min(self.calls().iter().map(|call| call.command.padding_bytes()).sum())
     }
 
-    fn calls(&self) -> &[Call] {
+    pub fn calls(&self) -> &[Call] {
         match self {
             Self::One(call) => std::slice::from_ref(call),
             Self::Transaction(_, calls, _) => calls,

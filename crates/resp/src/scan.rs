@@ -51,6 +51,13 @@ impl Page {
         Ok(Self { slot, cursor, shard_end, cursor_after_shard, ..page })
     }
 
+    /// Whether [`Self::plan`] could have made it.
+    pub fn is_sound(&self) -> bool {
+        (1..=MAX_COUNT as usize).contains(&self.count)
+            && slot_of_rank(self.cursor) == Some(self.slot)
+            && glob::check_size(self.pattern.as_ref().map_or(0, Bytes::len)).is_ok()
+    }
+
     pub fn is_first(&self) -> bool {
         self.is_first
     }

@@ -38,6 +38,8 @@ pub struct Configs {
     pub to_peers: ClientConfig,
     pub for_peers: ServerConfig,
     pub for_clients: ServerConfig,
+    /// For a gateway on an application's machine, which has no certificate.
+    pub for_guests: ServerConfig,
     /// For another gateway, which shows its certificate, or for `ebb bench`, which has none.
     pub(crate) for_own_clients: ServerConfig,
     roots: Arc<RootCertStore>,
@@ -63,6 +65,7 @@ impl Configs {
         Ok(Self {
             to_peers,
             for_peers: server(time, peers.clone(), shown.clone()),
+            for_guests: server(time, Arc::new(NoClientAuth), shown.clone()),
             for_own_clients: server(time, anyone, shown),
             for_clients: server(time, Arc::new(NoClientAuth), Arc::new(for_clients)),
             identity,

@@ -151,6 +151,16 @@ impl Identity {
         Self { format: FORMAT, key, certificates, trust }
     }
 
+    /// For a machine that only judges others. Its own certificates are signed by a key that is thrown away, so they
+    /// open nothing.
+    pub fn of_guest(authorities: String, trust: Trust) -> io::Result<Self> {
+        let (holder, now) = (Holder::Host { name: "guest".into(), generation: 0 }, crate::now());
+        let mut identity =
+            crate::Authority::new(0, now).identity(holder, [127, 0, 0, 1].into(), trust, now)?;
+        identity.certificates.authorities = authorities;
+        Ok(identity)
+    }
+
     pub fn with_trust(self, trust: Trust) -> Self {
         Self { trust, ..self }
     }

@@ -15,7 +15,7 @@ use crate::configs::certified;
 use crate::{Configs, Holder, Identity, Refusal};
 
 /// In a home: a certificate and its key, which a person supplies for that machine's clients.
-const SUPPLIED: &str = "clients.pem";
+pub const SUPPLIED: &str = "clients.pem";
 /// A copy of the last one that was good, for a process that starts while the file is wrong.
 const LAST_GOOD: &str = "clients.pem.good";
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -93,7 +93,8 @@ impl Keyring {
         Self::open(home, home)
     }
 
-    fn open(folder: &Path, home: &Path) -> io::Result<Self> {
+    /// `folder` has the identity, and `home` may have a certificate for clients.
+    pub fn open(folder: &Path, home: &Path) -> io::Result<Self> {
         let [mut identity, supplied] =
             [Identity::file_in(folder), home.join(SUPPLIED)].map(|path| Watched { path, seen: None });
         identity.has_changed();

@@ -25,7 +25,7 @@ pub use authority::{Authority, installation_of};
 pub use configs::{Configs, config_for_api};
 pub use handshake::{Established, accept, accept_client, connect};
 pub use identity::{Application, Certificates, Holder, Identity, Key, Refusal, Trust, sponsor_of};
-pub use keyring::{Keyring, keep_supplied};
+pub use keyring::{Keyring, SUPPLIED, keep_supplied};
 pub use names::{API_NAME, OLD_API_NAME, PEER_NAME};
 pub use record::MOST_RECORD_BYTES;
 pub use rustls;

@@ -39,6 +39,8 @@ pub enum CallerRole {
     Page,
     Host,
     Controller,
+    /// For `ebb gateway`. Its cluster's record says which users it serves.
+    Gateway,
 }
 
 /// What a call asks of its caller.
@@ -62,6 +64,8 @@ pub enum Right {
     /// That of the host which has the operator's pod.
     OperatorHost,
     Controller,
+    /// To run a gateway on an application's machine.
+    Serve,
 }
 
 /// What a caller has proved to be.
@@ -94,7 +98,7 @@ impl Grant {
     pub fn has(&self, right: &Right) -> bool {
         use CallerRole::*;
         let roles: &[CallerRole] = match right {
-            Right::Connect => &[Viewer, Operator, Admin, Shared, Join, Host],
+            Right::Connect => &[Viewer, Operator, Admin, Shared, Join, Host, Gateway],
             Right::Page => &[Viewer, Operator, Admin, Shared, Page],
             Right::View => &[Viewer, Operator, Admin, Shared, Host],
             Right::Operate => &[Operator, Admin, Shared],
@@ -104,6 +108,7 @@ impl Grant {
             Right::Host(name) if *name != self.name => &[],
             Right::AnyHost | Right::Host(_) | Right::OperatorHost => &[Host],
             Right::Controller => &[],
+            Right::Serve => return self.role == Gateway,
         };
         self.role == Controller || roles.contains(&self.role)
     }

@@ -184,6 +184,11 @@ impl Command {
                 TokenCommand::Create { grant, .. } => {
                     Need::new(Entrust, "token create").of(format!("{}, as {}", grant.name, grant.role))
                 }
+                TokenCommand::CreateForGateways { name, scope, .. } => {
+                    let users = crate::words::list(&scope.users);
+                    Need::new(Entrust, "token create")
+                        .of(format!("{name}, as gateway of {} for {users}", scope.cluster))
+                }
                 TokenCommand::Revoke { name } => Need::new(Entrust, "token revoke").of(name),
             },
         }
@@ -357,8 +362,9 @@ impl Query {
             Query::LogRequests { host } => Need::new(Host(host.clone()), "report"),
             Query::GatewayMetrics(report) => match &report.from {
                 GatewayName::Host(host) => Need::new(Host(host.clone()), "report"),
-                GatewayName::Endpoint(_) => Need::new(Controller, "report"),
+                GatewayName::Endpoint(_) | GatewayName::Local(_) => Need::new(Controller, "report"),
             },
+            Query::LocalGateway(call) => Need::new(Serve, "gateway").on(&call.cluster),
             // An answer's id is random, and only its host was told it.
             Query::WantsProgram(_)
             | Query::Destroyed(_)

@@ -1,5 +1,6 @@
 //! Tokens, as they are asked for, recorded and listed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_protocol::users::Verifier;
@@ -22,6 +23,14 @@ pub const CONTROL_MACHINE: &str = "control-machine";
 pub enum TokenCommand {
     Create { grant: Grant, ttl: Option<Duration> },
     Revoke { name: String },
+    CreateForGateways { name: String, scope: GatewayScope, ttl: Option<Duration> },
+}
+
+/// What a token with the role `gateway` opens.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GatewayScope {
+    pub cluster: String,
+    pub users: BTreeSet<String>,
 }
 
 /// The latest token of a name. The three that are in a home's files have one only once they are revoked.
@@ -106,11 +115,23 @@ pub struct TokenRow {
     #[serde(flatten)]
     pub grant: Grant,
     pub expires: Option<Timestamp>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scope: Option<GatewayScope>,
 }
 
 impl Objects {
     pub fn token(&self, name: &str) -> Option<&TokenRecord> {
         if let Subject::Token(it) = self.subject(&RecordKey::Token(name.into()))? { Some(it) } else { None }
+    }
+
+    /// `None` unless a cluster lists a gateways' token of this name.
+    pub fn scope_of(&self, name: &str) -> Option<GatewayScope> {
+        self.secrets.iter().find_map(|(cluster, secret)| {
+            Some(GatewayScope {
+                cluster: cluster.clone(),
+                users: secret.users.gateway_tokens.get(name)?.users.clone(),
+            })
+        })
     }
 
     pub fn tokens(&self) -> impl Iterator<Item = &TokenRecord> {

@@ -407,6 +407,12 @@ impl Client {
         self.query(Query::GatewayMetrics(report)).await
     }
 
+    pub async fn call_as_local_gateway(&self, call: LocalGatewayCall) -> Result<LocalGatewayAnswer> {
+        let answer: LocalGatewayAnswer = self.query(Query::LocalGateway(call.into())).await?;
+        self.clock.set(answer.now);
+        Ok(answer)
+    }
+
     pub async fn report_findings(&self, id: u64, findings: Findings) -> Result<()> {
         self.query(Query::Findings { id, findings }).await
     }

@@ -56,12 +56,17 @@ struct History {
 
 impl Recorder {
     pub fn start(url: &str, seed: u64) -> anyhow::Result<Self> {
+        Self::start_at(&[url], seed)
+    }
+
+    /// Its clients take turns among these URLs of one cluster, and share their keys.
+    pub fn start_at(urls: &[&str], seed: u64) -> anyhow::Result<Self> {
         let history =
             Mutex::new(History { pairs: vec![Vec::new(); LIVE_PAIRS], live: (0..LIVE_PAIRS).collect() });
         let shared =
             Arc::new(Shared { run: rand::random(), origin: Instant::now(), stopping: false.into(), history });
-        let mut recorder = Self { url: url.into(), shared, clients: Vec::new() };
-        for number in 0..CLIENTS {
+        let mut recorder = Self { url: urls[0].into(), shared, clients: Vec::new() };
+        for (number, url) in (0..CLIENTS).zip(urls.iter().cycle()) {
             let client = Client::connect(url)?.with_patience(PATIENCE);
             let random = SmallRng::seed_from_u64(seed.wrapping_mul(CLIENTS).wrapping_add(number));
             let shared = recorder.shared.clone();

@@ -8,8 +8,9 @@ use super::table;
 use super::units::{or_dash, some_of, time, yes_no};
 
 pub fn tokens(rows: &[TokenRow]) -> String {
-    let rows = rows.iter().cloned().map(|TokenRow { grant, expires }| {
-        [grant.name, grant.role.to_string(), or_dash(grant.selector), or_dash(expires.map(time))]
+    let rows = rows.iter().cloned().map(|TokenRow { grant, expires, scope }| {
+        let scope = scope.map(|it| format!("{}: {}", it.cluster, Vec::from_iter(it.users).join(",")));
+        [grant.name, grant.role.to_string(), or_dash(grant.selector.or(scope)), or_dash(expires.map(time))]
     });
     table(["NAME", "ROLE", "SELECTOR", "EXPIRES"], rows)
 }

@@ -61,6 +61,7 @@ pub struct Contacts {
     pub access: Access,
     pub address: SocketAddr,
     pub has_side_ports: bool,
+    pub clock_error: i64,
     pub members: watch::Receiver<Members>,
     pub is_leaving: watch::Sender<bool>,
     pub asked: watch::Sender<Asked>,
@@ -156,7 +157,8 @@ impl Contacts {
                 BootId(rand::random()),
                 &access.peer_key,
                 &gateway.handshakes.keyring,
-            ),
+            )
+            .as_guest(gateway.role.token()),
             post: Post::new(
                 Moves::new(
                     address,
@@ -169,6 +171,7 @@ impl Contacts {
             access,
             address,
             has_side_ports: listeners.len() > 1,
+            clock_error: gateway.clock_error,
             members,
             is_leaving: watch::Sender::new(false),
             asked: watch::Sender::default(),
@@ -391,6 +394,10 @@ impl Contacts {
     /// For a member that is out of reach, perhaps only from this host. The link has the relay's address, and so gives
     /// way to a direct one as soon as there can be one.
     async fn dial_through_others(&self, member: MemberId) -> Option<(Socket, SocketAddr)> {
+        // A relay would lend a guest its own trust.
+        if self.role.token().is_some() {
+            return None;
+        }
         let Members { addresses, local, .. } = self.members.borrow().clone();
         let mut relays =
             Vec::from_iter(addresses.into_iter().filter(|(id, _)| *id != member && !local.contains(id)));

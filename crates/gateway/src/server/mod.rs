@@ -3,7 +3,7 @@
 //! A few threads (`loops.rs`) each serve their clients and links (`event_loop/`), so whatever arrives together leaves in
 //! one packet to each member. Slow work stays on the caller's runtime (`contacts.rs`): dialling, and following the map.
 //!
-//! The same code is a host's gateway, the endpoint, and what answers Redis clients on a member's own port. See [`Role`].
+//! The same code is a host's gateway, the endpoint, a local gateway, and what answers Redis clients on a member's own port. See [`Role`].
 
 mod admission;
 mod answers;
@@ -35,7 +35,9 @@ use std::io;
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
+use ebb_protocol::guests::TokenId;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::traffic::{Findings, Inquiry};
 use ebb_protocol::users::Users;
@@ -65,6 +67,15 @@ pub enum Role {
     Endpoint,
     /// It is in no map, and serves for as long as the member's process lives.
     Member(MemberId),
+    /// It runs on an application's machine, and has only this token's key. Members tell it of no other gateway, so its
+    /// maps name only itself.
+    Local(TokenId),
+}
+
+impl Role {
+    fn token(self) -> Option<TokenId> {
+        if let Role::Local(token) = self { Some(token) } else { None }
+    }
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +125,8 @@ pub struct Gateway {
     spills: Arc<Spills>,
     handshakes: Arc<Handshakes>,
     last_service: ServiceId,
+    /// How far the machine's clock is ahead of the cluster's, in seconds.
+    clock_error: i64,
 }
 
 /// One cluster at one entrance. Dropping it closes the port and its connections.
@@ -186,7 +199,14 @@ impl Gateway {
             spills: Arc::new(Spills::new(folder.into(), limits)),
             handshakes: Arc::new(Handshakes::new(keyring.clone(), limits.loops)),
             last_service: 0,
+            clock_error: 0,
         })
+    }
+
+    /// For a machine whose clock nobody vouches for. Sessions are ranked by the time of day, and one that is far ahead
+    /// would take live ones' receipts. Call it before [`Self::serve`].
+    pub fn set_time_of_day(&mut self, since_1970: Duration) {
+        self.clock_error = ebb_tls::now().wrapping_sub(since_1970.as_secs()).cast_signed();
     }
 
     /// Call it inside a Tokio runtime.

@@ -5,7 +5,6 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::metrics::GatewayMetrics;
@@ -72,7 +71,7 @@ impl Service {
         let mut outlook = contacts.outlook.subscribe();
         outlook.mark_changed();
         let users = outlook.borrow().users.clone();
-        let generation = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let generation = ebb_tls::now().saturating_sub_signed(contacts.clock_error);
         Self {
             map: SlotMap::new(contacts.access.cluster, contacts.role, entrance.address),
             forwarder: Forwarder::new(Session { generation, id: rand::random() }),

@@ -90,7 +90,7 @@ impl Directories {
 
     /// `now` is the orchestrator's time.
     pub fn publish(&mut self, cluster: ClusterId, mut directory: Option<Directory>, now: Timestamp) {
-        if let Some(directory) = directory.as_mut().filter(|it| it.users.overlaps().next().is_some()) {
+        if let Some(directory) = directory.as_mut().filter(|it| it.users.have_an_end()) {
             directory.booted = booted(now);
         }
         let on_disk = self.host.directory(cluster);

@@ -28,6 +28,12 @@ impl From<OwnedFd> for Channel {
     }
 }
 
+impl From<Channel> for OwnedFd {
+    fn from(channel: Channel) -> Self {
+        channel.0.into()
+    }
+}
+
 impl Channel {
     pub fn pair() -> Result<(Channel, OwnedFd)> {
         let (own, other) = UnixStream::pair()?;

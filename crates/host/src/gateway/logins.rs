@@ -76,8 +76,13 @@ impl Logins {
         self.hear(client);
     }
 
+    /// The orchestrator's, from 1970.
+    pub(super) fn time_of_day(&self) -> Option<Duration> {
+        self.clock.borrow().now()
+    }
+
     fn knows_the_time(&self) -> bool {
-        self.clock.borrow().now().is_some()
+        self.time_of_day().is_some()
     }
 
     fn is_alone(&self) -> bool {

@@ -42,7 +42,7 @@ const POLL: Duration = Duration::from_millis(10);
 const MAPS_WITHIN: Duration = Duration::from_secs(2);
 /// Latecomers could draw another gateway's hand-over out for ever.
 const MOVES_END_WITHIN: Duration = Duration::from_secs(30);
-const READY_WITHIN: Duration = Duration::from_secs(10);
+pub(super) const READY_WITHIN: Duration = Duration::from_secs(10);
 /// Longer than any request stays under way. The connections that are left by then are closed.
 const PASSED_WITHIN: Duration = Duration::from_secs(60);
 
@@ -114,6 +114,16 @@ async fn inherit_all(service: &Service, mut arrivals: mpsc::UnboundedReceiver<Pa
     service.set_divided(false);
 }
 
+/// Returns once the predecessor has passed its last.
+pub(super) async fn take_clients(services: &BTreeMap<String, Service>, channel: Channel) {
+    let deadline = Instant::now() + MAPS_WITHIN;
+    while Instant::now() < deadline && !services.values().all(|service| service.has_a_map()) {
+        sleep(POLL).await;
+    }
+    let arrivals = sort_arrivals(channel, services.keys());
+    join_all(services.values().zip(arrivals).map(|(service, it)| inherit_all(service, it))).await;
+}
+
 impl Front {
     /// Returns once the predecessor has ended.
     pub(super) async fn succeed(&mut self, predecessor: Predecessor, client: &Client) -> Result<()> {
@@ -135,17 +145,8 @@ impl Front {
             self.services[&cluster].set_divided(true);
             self.services[&cluster].inherit_introductions(&introductions)?;
         }
-        let inherit = async {
-            let deadline = Instant::now() + MAPS_WITHIN;
-            while Instant::now() < deadline && !self.services.values().all(|service| service.has_a_map()) {
-                sleep(POLL).await;
-            }
-            let arrivals = sort_arrivals(channel, self.services.keys());
-            join_all(self.services.values().zip(arrivals).map(|(service, it)| inherit_all(service, it)))
-                .await;
-        };
         tokio::select! {
-            () = inherit => Ok(()),
+            () = take_clients(&self.services, channel) => Ok(()),
             never = self.follow_members(client) => never,
         }
     }
@@ -176,7 +177,9 @@ impl Front {
             let give_way = async {
                 self.services.values().for_each(|service| service.set_divided(true));
                 let steps = async {
-                    self.pass_clients(self.start_successor(&follower.unit, &next.program).await?).await
+                    let channel = self.start_successor(&follower.unit, &next.program).await?;
+                    self.has_let_go.set(true);
+                    pass_clients(&self.services, &self.lock, channel).await
                 };
                 if let Err(error) = steps.await {
                     follower.note_failure(next, error).await;
@@ -239,49 +242,48 @@ impl Front {
         successor.ended().await;
         Err(failure)
     }
+}
 
-    async fn pass_clients(&self, channel: Channel) -> Result<()> {
-        self.has_let_go.set(true);
-        let (sender, mut leaving) = mpsc::unbounded_channel();
-        for (cluster, service) in &self.services {
-            let (cluster, sender) = (cluster.clone(), sender.clone());
-            service
-                .pass_on(move |passed, turn| drop(sender.send(Some((cluster.clone(), passed, Some(turn))))));
-        }
-        let send = off_thread(move || {
-            let mut count = 0;
-            while let Some(Some((cluster, Passed { socket, state }, _turn))) = leaving.blocking_recv() {
-                channel.send(&socket, &cluster, &state).context("ended as it took the clients over")?;
-                count += 1;
-            }
-            Ok(count)
-        });
-        let began = Instant::now();
-        let empty = async {
-            let sender = &sender;
-            let each = self.services.iter().map(|(cluster, service)| async move {
-                while !(service.is_empty().await && service.has_saved_its_watches()) {
-                    ensure!(
-                        began.elapsed() < PASSED_WITHIN,
-                        "didn't get every client within {PASSED_WITHIN:?}"
-                    );
-                    sleep(POLL).await;
-                }
-                // Every message has a descriptor. Without this one, the successor waits for the end.
-                if let Ok(lock) = self.lock.try_clone() {
-                    let nothing = Passed { socket: lock.into(), state: Vec::new() };
-                    sender.send(Some((format!("{cluster}{ALL_PASSED}"), nothing, None)))?;
-                }
-                Ok(())
-            });
-            try_join_all(each).await?;
-            Ok(sender.send(None)?)
-        };
-        let passing = timeout(2 * PASSED_WITHIN, async { tokio::try_join!(send, empty) });
-        let (count, ()) = passing.await.context("hung as it took the clients over")??;
-        info!("passed {count} connections on in {:.1?}", began.elapsed());
-        Ok(())
+pub(super) async fn pass_clients(
+    services: &BTreeMap<String, Service>,
+    lock: &File,
+    channel: Channel,
+) -> Result<()> {
+    let (sender, mut leaving) = mpsc::unbounded_channel();
+    for (cluster, service) in services {
+        let (cluster, sender) = (cluster.clone(), sender.clone());
+        service.pass_on(move |passed, turn| drop(sender.send(Some((cluster.clone(), passed, Some(turn))))));
     }
+    let send = off_thread(move || {
+        let mut count = 0;
+        while let Some(Some((cluster, Passed { socket, state }, _turn))) = leaving.blocking_recv() {
+            channel.send(&socket, &cluster, &state).context("ended as it took the clients over")?;
+            count += 1;
+        }
+        Ok(count)
+    });
+    let began = Instant::now();
+    let empty = async {
+        let sender = &sender;
+        let each = services.iter().map(|(cluster, service)| async move {
+            while !(service.is_empty().await && service.has_saved_its_watches()) {
+                ensure!(began.elapsed() < PASSED_WITHIN, "didn't get every client within {PASSED_WITHIN:?}");
+                sleep(POLL).await;
+            }
+            // Every message has a descriptor. Without this one, the successor waits for the end.
+            if let Ok(lock) = lock.try_clone() {
+                let nothing = Passed { socket: lock.into(), state: Vec::new() };
+                sender.send(Some((format!("{cluster}{ALL_PASSED}"), nothing, None)))?;
+            }
+            Ok(())
+        });
+        try_join_all(each).await?;
+        Ok(sender.send(None)?)
+    };
+    let passing = timeout(2 * PASSED_WITHIN, async { tokio::try_join!(send, empty) });
+    let (count, ()) = passing.await.context("hung as it took the clients over")??;
+    info!("passed {count} connections on in {:.1?}", began.elapsed());
+    Ok(())
 }
 
 #[cfg(test)]

@@ -436,7 +436,7 @@ impl<C: Command> Admission<C> {
         self.give(link, id, arrival, queued, verdict);
     }
 
-    fn give(&mut self, link: LinkId, id: CopyId, arrived: u64, queued: Duration, verdict: Verdict) {
+    pub fn give(&mut self, link: LinkId, id: CopyId, arrived: u64, queued: Duration, verdict: Verdict) {
         let serials = Serials { arrived, wanted: self.clock.next_serial() };
         self.answers.push((link, Answer { id, verdict, clock: self.clock.now(), serials, queued }));
     }

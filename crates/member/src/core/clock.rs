@@ -37,6 +37,10 @@ impl Clock {
         self.0.update(|reading| Reading { held_until, ..reading });
     }
 
+    pub fn last_serial(&self) -> u64 {
+        self.0.get().serial
+    }
+
     pub fn next_serial(&self) -> u64 {
         self.0.update(|it| Reading { serial: it.serial + 1, ..it });
         self.0.get().serial

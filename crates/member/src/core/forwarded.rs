@@ -28,6 +28,10 @@ pub trait Command: Operation {
     fn bytes(&self) -> usize;
     /// Whether it may write anything other than deletions.
     fn may_add_data(&self) -> bool;
+    /// Whether it keeps to the limits that its gateway should have checked. It may correct what that has only estimated.
+    fn vet(&mut self) -> bool {
+        true
+    }
     /// Whether its client has named it with `ONCE`, so that it may have run before through another gateway.
     fn has_token(&self) -> bool {
         false
@@ -59,6 +63,10 @@ impl Command for ebb_resp::Request {
 
     fn may_add_data(&self) -> bool {
         self.may_add_data()
+    }
+
+    fn vet(&mut self) -> bool {
+        self.vet()
     }
 
     fn has_token(&self) -> bool {

@@ -4,6 +4,7 @@
 //! gateway's request runs once and in its order, and that neither clients nor copies can swamp the member. They say:
 //!
 //! - when a gateway's request may start (`admission.rs`), and how it runs once (`forwarded.rs`) and in time (`clock.rs`);
+//! - what it believes of a gateway that has only a token (`guests.rs`);
 //! - what the member tells the coordinators' leader, and how it obeys;
 //! - how much copying it takes on (`pace/`), and what its store does about a removal (`removal.rs`);
 //! - when its log syncs, and its loop pauses (`sync_cycle.rs`);
@@ -14,6 +15,7 @@
 mod admission;
 mod clock;
 mod forwarded;
+mod guests;
 mod meter;
 mod pace;
 mod removal;
@@ -42,6 +44,7 @@ use ebb_storage::{DiskStore, MemoryStore};
 use self::admission::Admission;
 pub use self::admission::LinkId;
 pub use self::forwarded::{Command, Forwarded};
+pub use self::guests::{Guest, Malformed};
 pub use self::meter::RequestMeter;
 pub use self::pace::{Allowance, Pace};
 use self::removal::Removal;

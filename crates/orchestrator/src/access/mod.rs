@@ -1,6 +1,7 @@
 //! Lets a call in or denies it, and has either written to the audit.
 
 mod last_revocation;
+mod local_gateways;
 mod policy;
 mod ports;
 mod tokens;
@@ -84,7 +85,15 @@ impl Access<'_> {
         }
         let need = need_of(&command);
         let grant = self.permit(&need).await?;
-        let makes_token = matches!(command.inner(), Command::Token(TokenCommand::Create { .. }));
+        let makes_token = matches!(
+            command.inner(),
+            Command::Token(TokenCommand::Create { .. } | TokenCommand::CreateForGateways { .. })
+        );
+        let scope = match command.inner() {
+            Command::Token(TokenCommand::CreateForGateways { scope, .. }) => Some(scope.clone()),
+            Command::Token(TokenCommand::Revoke { name }) => self.service.feed.read().objects.scope_of(name),
+            _ => None,
+        };
         let needing_tls = self.service.clusters_that_need_tls();
         let mut outcome = self.service.command(command.clone(), self.author(&grant), dry_run).await;
         // Its transaction judged the right again, and may have been what refused it.
@@ -98,7 +107,7 @@ impl Access<'_> {
                     let applied = manifests.iter().map(|it| it.metadata.name.clone()).collect();
                     &(&self.service.clusters_that_need_tls() - &needing_tls) & &applied
                 }
-                _ => Default::default(),
+                _ => scope.into_iter().map(|it| it.cluster).collect(),
             };
             let behind =
                 futures::future::join_all(changed.iter().map(|it| self.service.await_users(it))).await;

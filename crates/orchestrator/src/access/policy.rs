@@ -21,6 +21,9 @@ pub fn check_right(grant: &Grant, need: &Need) -> Result<()> {
         Right::Join => "a token with the role join".into(),
         Right::AnyHost | Right::OperatorHost => "a host's identity".into(),
         Right::Host(name) => format!("the identity of host {name}"),
+        Right::Serve => {
+            "a token from `ebb token create NAME --role gateway --cluster CLUSTER --user USER`".into()
+        }
         Right::Controller => "a control machine's identity".into(),
     };
     let Grant { name, role, .. } = grant;

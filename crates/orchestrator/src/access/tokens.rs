@@ -193,7 +193,13 @@ impl Access<'_> {
         let (view, now) = (self.service.feed.read(), self.service.feed.now());
         let tokens = self.home_tokens.all(&view.objects);
         let valid = tokens.filter(|it| self.home_tokens.state(it, &view.objects, now) == TokenState::Valid);
-        valid.map(|it| TokenRow { grant: it.grant.clone(), expires: it.expires }).collect()
+        valid
+            .map(|it| TokenRow {
+                grant: it.grant.clone(),
+                expires: it.expires,
+                scope: view.objects.scope_of(&it.grant.name),
+            })
+            .collect()
     }
 
     /// For `status`, until the token of an earlier release is revoked.

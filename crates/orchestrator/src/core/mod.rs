@@ -18,6 +18,7 @@ mod destroy;
 mod disks;
 mod fleet;
 mod found_volumes;
+mod gateway_tokens;
 mod gateways;
 mod graves;
 mod history;

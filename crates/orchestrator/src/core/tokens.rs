@@ -50,20 +50,38 @@ impl Core {
 
 impl Transaction<'_> {
     pub(super) fn obey_token(&mut self, command: TokenCommand, dry_run: bool, by: &str) -> Result<Outcome> {
-        match command {
+        let (what, secret) = match command {
             TokenCommand::Create { grant, ttl } => {
-                let what = format!("the token {}, as {}", grant.name, grant.role);
-                let secret = self.create_token(grant, ttl)?;
-                self.notice(None, "TokenCreated", format!("{what}, by {by}"));
-                let verb = if dry_run { "would create" } else { "created" };
-                Ok(Outcome { secret: (!dry_run).then_some(secret), ..said(format!("{verb} {what}")) })
+                if !matches!(
+                    grant.role,
+                    CallerRole::Viewer | CallerRole::Operator | CallerRole::Admin | CallerRole::Join
+                ) {
+                    return Err(Error::invalid(
+                        "a token's role is viewer, operator, admin or join, unless it names a cluster",
+                    ));
+                }
+                (format!("the token {}, as {}", grant.name, grant.role), self.create_token(grant, ttl)?)
+            }
+            TokenCommand::CreateForGateways { name, scope, ttl } => {
+                self.check_scope(&scope)?;
+                let secret = self.create_token(Grant::new(&name, CallerRole::Gateway), ttl)?;
+                let what = format!("the token {name}, as gateway of {}", scope.cluster);
+                self.list_gateway_token(&name, scope);
+                (what, secret)
             }
             TokenCommand::Revoke { name } => {
                 self.revoke_token(&name)?;
+                self.strike_out_gateway_tokens(Some(&name));
                 self.notice(None, "TokenRevoked", format!("the token {name}, by {by}"));
-                Ok(said(format!("{} the token {name}", if dry_run { "would revoke" } else { "revoked" })))
+                return Ok(said(format!(
+                    "{} the token {name}",
+                    if dry_run { "would revoke" } else { "revoked" }
+                )));
             }
-        }
+        };
+        self.notice(None, "TokenCreated", format!("{what}, by {by}"));
+        let verb = if dry_run { "would create" } else { "created" };
+        Ok(Outcome { secret: (!dry_run).then_some(secret), ..said(format!("{verb} {what}")) })
     }
 
     /// The caller was let in by the state of an earlier moment, and what counts is this transaction's.
@@ -96,6 +114,10 @@ impl Transaction<'_> {
         for token in Vec::from_iter(due.iter().filter_map(|name| self.objects().token(name).cloned())) {
             self.renumber(Subject::Token(TokenRecord { expired: true, ..token.revoke() }.into()));
         }
+        // Not in a store that may be old, whose other users would then pass for the latest.
+        if self.core.term.number().is_some() {
+            self.strike_out_gateway_tokens(None);
+        }
     }
 
     /// It is as hard to guess as the root key, whatever the seed of the random numbers.
@@ -109,9 +131,6 @@ impl Transaction<'_> {
         validate_name("token", name)?;
         if name == CONTROL_MACHINE || IN_HOMES.iter().any(|(reserved, _)| name == reserved) {
             return Err(Error::refused(format!("the name {name} is Ebb's own; choose another")));
-        }
-        if !matches!(role, CallerRole::Viewer | CallerRole::Operator | CallerRole::Admin | CallerRole::Join) {
-            return Err(Error::invalid("a token's role is viewer, operator, admin or join"));
         }
         if let Some(selector) = selector {
             ebb_api::selects(selector, &Default::default())?;

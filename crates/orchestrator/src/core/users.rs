@@ -41,6 +41,10 @@ impl Transaction<'_> {
             }
             UserChange::Remove => {
                 users.remove(name);
+                // Or a later user of that name would be theirs too.
+                Arc::make_mut(&mut secret.users.gateway_tokens)
+                    .values_mut()
+                    .for_each(|it| _ = it.users.remove(name));
                 ("remove", "removed")
             }
             UserChange::Rotate { overlap } => {
@@ -115,7 +119,7 @@ impl Transaction<'_> {
         }
     }
 
-    fn put_users(&mut self, cluster: Cluster, secret: Secret) {
+    pub(super) fn put_users(&mut self, cluster: Cluster, secret: Secret) {
         self.put_secret(cluster.name(), secret);
         self.put_cluster(cluster);
     }

@@ -9,9 +9,10 @@ use axum::response::Response;
 use axum::routing::post;
 use axum::{Extension, Json};
 use ebb_api::{
-    Change, ClusterRow, Filter, Need, QUERY_PATH, Query, REQUEST_PATH, Reply, Request, Result, Right, Status,
-    VolumeRow,
+    Change, ClusterRow, Error, Filter, GatewayReport, Need, QUERY_PATH, Query, REQUEST_PATH, Reply, Request,
+    Result, Right, Status, VolumeRow,
 };
+use ebb_protocol::format::{Feature, Features};
 
 use super::app::App;
 use super::certified::{Applicant, Generation};
@@ -81,6 +82,12 @@ async fn query(
         let (need, is_change) =
             (query.need(), matches!(query, Query::Recover { .. } | Query::KillClient { .. }));
         applicant.map_or(Ok(()), |it| it.check(&need))?;
+        // Before the token is judged, since none that would do can be made yet.
+        if matches!(query, Query::LocalGateway(_)) && !Features::of_process().has(Feature::LocalGateways) {
+            let why =
+                "members of the release before take no such gateway; run `ebb upgrade --finalize` first";
+            return Err(Error::refused(why));
+        }
         if let Some(host) = retired::host_of(&app, &headers)
             && let Some(answer) = retired::answer_query(&app, &host, &query).await
         {
@@ -191,13 +198,17 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             json(())
         }
         Query::GatewayMetrics(report) => {
-            for cluster in service.history.note_report(&report, Instant::now(), service.feed.now()) {
-                let service = service.clone();
-                tokio::spawn(async move { service.sample_drain(&cluster).await });
-            }
             let inquiries = service.inquiries.collect(&report.from);
-            service.collector.note_gateway(report);
+            note_gateway(app, report);
             json(inquiries)
+        }
+        Query::LocalGateway(call) => {
+            let (answer, report) = app.access().answer_local_gateway(&app.grant, *call)?;
+            report
+                .into_iter()
+                .filter(|it| service.collector.has_room_for(&it.from))
+                .for_each(|it| note_gateway(app, it));
+            json(answer)
         }
         Query::Findings { id, findings } => {
             service.inquiries.answer(id, findings);
@@ -216,4 +227,12 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::EndpointIps => json(app.controller.standing().endpoint_ips),
         Query::UiLink => json(format!("http://{}/?key={}", app.front.page_address, app.access().page_key()?)),
     })
+}
+
+fn note_gateway(App { service, .. }: &App, report: GatewayReport) {
+    for cluster in service.history.note_report(&report, Instant::now(), service.feed.now()) {
+        let service = service.clone();
+        tokio::spawn(async move { service.sample_drain(&cluster).await });
+    }
+    service.collector.note_gateway(report);
 }

@@ -86,7 +86,7 @@ impl Service {
 /// It has no space, so that an id needs no quoting.
 fn id_prefix(gateway: &GatewayName) -> String {
     match gateway {
-        GatewayName::Host(host) => host.clone(),
+        GatewayName::Host(name) | GatewayName::Local(name) => name.clone(),
         GatewayName::Endpoint(ip) => format!("endpoint@{ip}"),
     }
 }

@@ -1,0 +1,217 @@
+//! `ebb gateway`: the process around a [`Gateway`] on an application's machine, for one cluster.
+//!
+//! It has a token and no identity. The orchestrator gives it a [`Permit`](ebb_api::Permit), which it keeps in a file
+//! (`permit.rs`), so it serves on and starts again while that is down. `upgrade.rs` replaces its program.
+
+mod permit;
+mod upgrade;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::net::{SocketAddr, TcpListener};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use ebb_api::{Error, Home, LocalGatewayReport, validate_name};
+use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
+use ebb_protocol::format;
+use ebb_protocol::traffic::Inquiry;
+use ebb_tls::{Keyring, SUPPLIED};
+use rustix::net::listen;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tracing::{info, warn};
+
+use self::permit::Permits;
+use self::upgrade::Predecessor;
+use super::logins::Logins;
+use super::{REPORT_EVERY, stop};
+use crate::{files, limits};
+
+pub struct Settings {
+    pub home: Home,
+    pub cluster: String,
+    pub listen: SocketAddr,
+    /// The orchestrator's, unless it is the home's.
+    pub url: Option<String>,
+    pub token_file: PathBuf,
+    pub threads: usize,
+}
+
+struct Local {
+    settings: Settings,
+    permits: Permits,
+    logins: Logins,
+    gateway: Gateway,
+    /// Only its cluster's.
+    services: BTreeMap<String, Service>,
+    /// Keeps a second one from using its folder.
+    lock: File,
+}
+
+/// Returns after `SIGTERM`, or with an error once its token has ended.
+pub fn run(settings: Settings) -> Result<()> {
+    limits::raise();
+    crate::block_on(async {
+        let mut upgrade = signal(SignalKind::user_defined2())?;
+        let (local, predecessor) = Local::start(settings).await?;
+        let (mut terminate, mut interrupt) =
+            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let serve = async {
+            if let Some(predecessor) = predecessor
+                && local.succeed(predecessor).await?.is_break()
+            {
+                return Ok(());
+            }
+            loop {
+                tokio::select! {
+                    _ = terminate.recv() => break,
+                    _ = interrupt.recv() => break,
+                    _ = upgrade.recv() => warn!("going on with this program: {:#}", local.upgrade().await?),
+                }
+            }
+            stop(&local.services).await;
+            Ok(())
+        };
+        let meters = watch::Sender::new([(local.settings.cluster.clone(), local.service().meter())].into());
+        tokio::select! {
+            stopped = serve => stopped,
+            ended = local.follow() => Err(ended.into()),
+            never = local.logins.end_overlaps(&local.permits.client, meters.subscribe()) => never,
+            never = local.logins.keep_certificate(&local.settings.home) => never,
+        }
+    })
+}
+
+impl Settings {
+    fn check(&self) -> Result<()> {
+        validate_name("cluster", &self.cluster)?;
+        let (ip, file) = (self.listen.ip(), self.home.root().join(SUPPLIED));
+        ebb_tls::keep_supplied(self.home.root()).with_context(|| format!("cannot use {}", file.display()))?;
+        self.need_tls_if(!ip.is_loopback(), &format!("{ip} is not a loopback address"))?;
+        if ip.is_unspecified() {
+            bail!(Error::invalid(format!(
+                "clients' maps name the gateway's address, so --listen needs one, and not {ip}"
+            )));
+        }
+        Ok(())
+    }
+
+    fn need_tls_if(&self, is_needed: bool, why: &str) -> Result<()> {
+        let file = self.home.root().join(SUPPLIED);
+        if is_needed && !file.exists() {
+            let advice =
+                format!("put a certificate for {} and its key in {}", self.listen.ip(), file.display());
+            bail!(Error::refused(format!("{why}, so clients must use TLS; {advice}")));
+        }
+        Ok(())
+    }
+
+    fn bind(&self) -> Result<TcpListener> {
+        let listener = match TcpListener::bind(self.listen) {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
+                bail!("another program listens on {}; stop it, or choose another --listen", self.listen)
+            }
+            bound => bound.with_context(|| format!("cannot listen on {}", self.listen))?,
+        };
+        // The longest queue that the system allows, for a pool that connects all at once.
+        listen(&listener, i32::MAX)?;
+        Ok(listener)
+    }
+
+    fn folder(&self) -> PathBuf {
+        self.home.root().join("gateways").join(format!("{}-{}", self.cluster, self.listen))
+    }
+}
+
+impl Local {
+    async fn start(settings: Settings) -> Result<(Local, Option<Predecessor>)> {
+        let (folder, mut predecessor) = (settings.folder(), Predecessor::find()?);
+        let (listener, lock) = match predecessor.as_mut().and_then(|it| it.port.take()) {
+            Some(inherited) => inherited,
+            None => {
+                files::create_private_dir(settings.home.root())?;
+                settings.check()?;
+                let listener = settings.bind()?;
+                files::create_private_dir(&folder)?;
+                (listener, files::lock_soon(&folder.join("lock"))?.context("it is already running")?)
+            }
+        };
+        let logins = Logins::new(&folder);
+        let permits = Permits::open(&settings, folder.clone(), predecessor.is_some()).await?;
+        logins.hear(&permits.client);
+        let permit = permits.current();
+        let why = format!("{} has `tls: {{clients: required}}`", settings.cluster);
+        settings.need_tls_if(permit.users.need_tls && predecessor.is_none(), &why)?;
+
+        let keyring = Keyring::open(&folder, settings.home.root())?;
+        tokio::spawn(keyring.clone().keep_current());
+        let limits = Limits { loops: settings.threads, ..Limits::of_process() };
+        let mut gateway = Gateway::start(Role::Local(permit.token), limits, &folder, &keyring)
+            .context("cannot start a thread")?;
+        logins.time_of_day().into_iter().for_each(|now| gateway.set_time_of_day(now));
+        predecessor.iter().for_each(|it| gateway.number_connections_from(it.first_connection));
+        listener.set_nonblocking(true)?;
+        let (address, members) = (listener.local_addr()?, members(&settings, &permits));
+        // The port must not take an ended password even for a moment, but must know it in case it overlaps after all.
+        let users = members.users.clone().without(&logins.ended(&settings.cluster, &members.users));
+        let service = gateway.serve(
+            Access { cluster: permit.cluster, peer_key: permit.key },
+            Entrance { address, listeners: vec![listener], is_sealed: false },
+            Members { users, ..members.clone() },
+        );
+        service.set_members(members);
+        service.set_divided(predecessor.is_some());
+        info!("serving {} at {address}, with ebb {}", settings.cluster, format::build().version);
+        let services = [(settings.cluster.clone(), service)].into();
+        Ok((Local { settings, permits, logins, gateway, services, lock }, predecessor))
+    }
+
+    fn service(&self) -> &Service {
+        &self.services[&self.settings.cluster]
+    }
+
+    /// Reports, and takes in what has changed. Returns once the token has ended.
+    async fn follow(&self) -> Error {
+        let (meter, mut findings, mut last_error) = (self.service().meter(), Vec::new(), None);
+        loop {
+            let (began, users) = (Instant::now(), self.permits.saved_users().min(meter.users_version()));
+            let report = meter.read().await.zip(meter.inquire(&Inquiry::Traffic).await);
+            let report = report.map(|(metrics, found)| LocalGatewayReport {
+                metrics,
+                traffic: found.traffic,
+                users,
+                certificate_problem: self.logins.certificate_problem.borrow().clone(),
+                newest_format: *format::build().formats.end(),
+            });
+            match self.permits.renew(report, std::mem::take(&mut findings)).await {
+                Ok(inquiries) => {
+                    last_error = None;
+                    self.logins.reported_at.set(Some(Instant::now()));
+                    self.logins.hear(&self.permits.client);
+                    self.service().set_members(members(&self.settings, &self.permits));
+                    for (id, inquiry) in inquiries {
+                        findings.extend(meter.inquire(&inquiry).await.map(|found| (id, found)));
+                    }
+                }
+                Err(error) if self.permits.says_that_the_token_has_ended(&error) => return error,
+                Err(error) if last_error.replace(error.clone()).as_ref() != Some(&error) => {
+                    warn!("serving on without the orchestrator: {error}")
+                }
+                Err(_) => {}
+            }
+            // A command waits for findings, and for news of the users that it has changed.
+            if findings.is_empty() && self.permits.saved_users() == users {
+                sleep(REPORT_EVERY.mul_f64(rand::random_range(0.75..1.0)).saturating_sub(began.elapsed()))
+                    .await;
+            }
+        }
+    }
+}
+
+fn members(settings: &Settings, permits: &Permits) -> Members {
+    let ebb_api::Permit { members, mut users, .. } = permits.current();
+    users.need_tls |= !settings.listen.ip().is_loopback();
+    Members { addresses: members, users, ..Members::default() }
+}

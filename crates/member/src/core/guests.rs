@@ -1,0 +1,76 @@
+//! What a member believes of a [guest](ebb_protocol::guests)'s request.
+//!
+//! A host's gateway is trusted with numbers that others depend on: a session's id and generation, the member's clock and
+//! its serials. A guest's are confined, so that a wrong one gives no other gateway's client a wrong answer.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use ebb_gateway::wire::{Forward, Verdict};
+use ebb_protocol::guests::{GuestKeys, Rights, TokenId};
+use ebb_protocol::operation::Turn;
+
+use super::{Command, Core, LinkId, MemberStore};
+
+const NO_PERMISSION: &[u8] = b"-NOPERM no user of this gateway's token may write\r\n";
+/// Generations count seconds, so no clock comes near it. A slot whose floor had reached the very highest could forget no
+/// more sessions.
+const HIGHEST_GENERATION: u64 = 1 << 48;
+
+/// The sender on one link.
+pub struct Guest {
+    keys: GuestKeys,
+    token: TokenId,
+    /// The id that it last claimed, and the one that shards keep for it.
+    session: Option<(u64, u64)>,
+}
+
+/// No gateway that Ebb built sends such a request.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Malformed;
+
+impl Guest {
+    pub fn new(keys: GuestKeys, token: TokenId) -> Self {
+        Self { keys, token, session: None }
+    }
+
+    fn bind(&mut self, claimed: u64) -> u64 {
+        self.session.take_if(|(last, _)| *last != claimed);
+        self.session.get_or_insert_with(|| (claimed, self.keys.session_of(self.token, claimed))).1
+    }
+}
+
+impl<S: MemberStore, C: Command> Core<S, C> {
+    /// As [`Self::take`], for a guest that has these rights now.
+    pub fn take_from_guest(
+        &mut self,
+        link: LinkId,
+        (guest, rights): (&mut Guest, Rights),
+        mut forward: Forward<C>,
+    ) -> Result<(), Malformed> {
+        let (Forward { stamp, operation, .. }, now) = (&mut forward, self.node.now());
+        if stamp.session.generation > HIGHEST_GENERATION || operation.as_mut().is_some_and(|it| !it.vet()) {
+            return Err(Malformed);
+        }
+        stamp.session.id = guest.bind(stamp.session.id);
+        self.admission.clock.set(now);
+        if let Some(Turn { lifetime, serials, .. }) = &mut stamp.turn {
+            // If the member's clock has stood still, only a host can say so for everybody.
+            let ahead = lifetime.sent.saturating_sub(self.admission.clock.now());
+            lifetime.sent -= ahead;
+            lifetime.expires = lifetime.expires.saturating_sub(ahead);
+            serials.arrived = serials.arrived.min(self.admission.clock.last_serial());
+        }
+        // Any numbered request leaves a receipt.
+        if rights == Rights::Read && (stamp.turn.is_some() || operation.as_ref().is_some_and(C::may_write)) {
+            let verdict = match stamp.turn {
+                Some(Turn { is_repeat: true, .. }) => Verdict::Uncertain,
+                _ => Verdict::Done(Bytes::from_static(NO_PERMISSION)),
+            };
+            self.admission.give(link, forward.id, 0, Duration::ZERO, verdict);
+        } else {
+            self.take(link, forward);
+        }
+        Ok(())
+    }
+}
