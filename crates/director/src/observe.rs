@@ -77,7 +77,7 @@ impl Observer<'_> {
         let (mut short_shards, mut last_copies) = (BTreeMap::new(), BTreeMap::new());
         let mut shards = ShardCounts { total: self.view.map.shards.len(), ..ShardCounts::default() };
         let (mut bytes_left, mut moving) =
-            (0, self.planning.is_outdated() || self.planning.awaits_recount(self.view));
+            (0, self.planning.has_more_to_plan() || self.planning.awaits_recount(self.view));
         let (blocked, weights) = (self.blocked(), self.view.map.weights());
         let has_leases = self.view.has_most_members();
         let full = blocked.iter().filter(|blockage| blockage.kind == Hindrance::Full);

@@ -11,7 +11,7 @@ use crate::command::Step;
 use crate::copies::Copies;
 use crate::facts::View;
 use crate::health::grace;
-use crate::placement::{Goals, Item, Reassignment, Rebalance, Site, Slot, Tie, base_weight, place};
+use crate::placement::{Goals, Item, Placed, Reassignment, Rebalance, Site, Slot, Tie, base_weight, place};
 use crate::proposer::Proposer;
 use crate::room::Rooms;
 use crate::scramble;
@@ -39,6 +39,8 @@ pub(crate) struct Planning {
     in_flight: bool,
     /// Whether the latest plan found no place for some replica.
     left_some_unplaced: bool,
+    /// Whether the committed plan leaves some member short until the repairs are over.
+    is_provisional: bool,
     reviewed_at: Time,
     /// When the primaries were last weighed by themselves.
     weighed_at: Time,
@@ -47,6 +49,11 @@ pub(crate) struct Planning {
     planned_at: Time,
     /// Each shard's size at that time.
     planned_bytes: Vec<u64>,
+}
+
+/// Marks a plan that must be made again after its repairs, in a way that a new leader sees too.
+fn provisional(basis: u64) -> u64 {
+    !basis
 }
 
 /// All that placement goes by.
@@ -69,6 +76,10 @@ impl Planning {
 
     pub fn left_some_unplaced(&self) -> bool {
         self.left_some_unplaced
+    }
+
+    pub fn has_more_to_plan(&self) -> bool {
+        self.is_outdated() || self.is_provisional
     }
 
     pub fn is_outdated(&self) -> bool {
@@ -100,7 +111,9 @@ impl Planning {
         let held = view.holds_moves();
         let candidates = planner.present_candidates();
         let basis = candidates.fingerprint(u64::from(held) + u64::from(view.map.policy.paused));
-        let stale = basis != view.map.plan_basis || self.has_stranded_home(planner, &candidates);
+        self.is_provisional = view.map.plan_basis == provisional(basis);
+        let is_current = basis == view.map.plan_basis || self.is_provisional && planner.is_repairing();
+        let stale = !is_current || self.has_stranded_home(planner, &candidates);
         if stale || self.is_time_to_retry(planner) {
             let rebalance = match (held, stale) {
                 (true, _) => Rebalance::Never,
@@ -113,7 +126,7 @@ impl Planning {
             self.propose_homes(
                 planner,
                 &candidates,
-                basis,
+                view.map.plan_basis,
                 planner.as_planned(&candidates).finish(),
                 proposer,
             );
@@ -184,7 +197,9 @@ impl Planning {
         proposer: &mut Proposer,
     ) {
         let view = planner.view;
-        let placed = planner.run_placement(candidates, rebalance);
+        let Placed { homes: placed, awaits_repairs } = planner.run_placement(candidates, rebalance);
+        let basis = if awaits_repairs { provisional(basis) } else { basis };
+        self.is_provisional = awaits_repairs;
         self.left_some_unplaced = placed.iter().any(|sites| sites.len() < COPIES);
         self.planned_at = view.now;
         self.planned_bytes = view.shards.iter().map(|known| known.bytes).collect();
@@ -220,7 +235,7 @@ impl Planning {
 /// The members that may hold replicas, as placement is to see them.
 #[derive(Default)]
 pub(crate) struct Candidates {
-    members: Vec<MemberId>,
+    pub members: Vec<MemberId>,
     pub sites: Vec<Site>,
     pub index: BTreeMap<MemberId, usize>,
     zones: BTreeMap<String, usize>,
@@ -258,6 +273,11 @@ impl Planner<'_> {
             }
         });
         Reassignment::new(&candidates.sites, items.collect())
+    }
+
+    fn is_repairing(&self) -> bool {
+        let mut unfinished = self.view.unfinished.iter().map(|shard| self.view.situation(*shard));
+        unfinished.any(|it| (1..COPIES).contains(&it.live_copies()) && it.owed().next().is_some())
     }
 
     fn has_a_busy_primary(&self) -> bool {
@@ -314,7 +334,7 @@ impl Planner<'_> {
         candidates
     }
 
-    fn run_placement(&self, candidates: &Candidates, rebalance: Rebalance) -> Vec<Vec<usize>> {
+    fn run_placement(&self, candidates: &Candidates, rebalance: Rebalance) -> Placed {
         let items =
             self.view.map.records().map(|record| self.item(self.view.situation(record.id), candidates));
         let goals = Goals { scatter_width: self.view.settings.scatter_width, rebalance };
@@ -361,6 +381,8 @@ impl Planner<'_> {
             needs_repair,
             live_zones: live.copied().collect(),
             incumbents,
+            home: home.iter().filter_map(|member| candidates.index.get(member).copied()).collect(),
+            origin: home.iter().fold(0, |sum, member| sum ^ scramble(0, member.0.into())),
         }
     }
 
@@ -382,7 +404,7 @@ impl Planner<'_> {
         let held = BTreeSet::from_iter(exclude.iter().flat_map(|leaver| self.view.map.shards_held(*leaver)));
         let mut unread = BTreeMap::new();
         for (record, sites) in
-            self.view.map.records().zip(self.run_placement(&candidates, Rebalance::IfUneven))
+            self.view.map.records().zip(self.run_placement(&candidates, Rebalance::IfUneven).homes)
         {
             let situation = self.view.situation(record.id);
             let bytes = situation.known.bytes;

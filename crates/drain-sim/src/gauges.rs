@@ -40,6 +40,41 @@ pub fn bytes_on(world: &World<Machines>, members: &BTreeSet<MemberId>) -> u64 {
     members.iter().map(held).sum()
 }
 
+/// Each shard's members.
+pub fn replica_sets(world: &World<Machines>) -> Vec<BTreeSet<MemberId>> {
+    let epochs = world.map.records().flat_map(|record| &record.active).map(|active| &active.epoch);
+    epochs.map(|epoch| epoch.replicas.iter().map(|replica| replica.member).collect()).collect()
+}
+
+/// What a job has done to the replica sets. It counts replicas, and takes all to be of one size.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Layout {
+    pub sets_before: f64,
+    pub sets: f64,
+    /// The replicas of the shards that moved, which a proof reads, for each one that moved.
+    pub read_for_each: f64,
+    /// The share of those that moved to a zone which lacked the shard.
+    pub crossing: f64,
+}
+
+impl Layout {
+    pub fn between(world: &World<Machines>, before: &[BTreeSet<MemberId>]) -> Layout {
+        let (after, zone) = (replica_sets(world), |id: &MemberId| &world.members[id].spec.zone);
+        let (mut moved, mut read, mut crossed) = (0, 0, 0);
+        for (old, new) in before.iter().zip(&after).filter(|(old, new)| old != new) {
+            moved += new.difference(old).count();
+            read += new.len();
+            crossed += new.iter().filter(|it| old.iter().all(|was| zone(was) != zone(it))).count();
+        }
+        Layout {
+            sets_before: BTreeSet::from_iter(before).len() as f64,
+            sets: BTreeSet::from_iter(&after).len() as f64,
+            read_for_each: read as f64 / moved as f64,
+            crossing: crossed as f64 / moved as f64,
+        }
+    }
+}
+
 /// With how many others the mean member shares a shard.
 pub fn peers(world: &World<Machines>) -> f64 {
     let homes = world.map.records().flat_map(|record| &record.active).map(|active| &active.epoch.replicas);

@@ -8,7 +8,9 @@ use ebb_director::Settings;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Policy};
 use ebb_protocol::control::HEARTBEAT_INTERVAL;
 use ebb_protocol::{COPIES, MemberId, ShardId, Time};
-use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
 
 use crate::gauges;
 use crate::machines::Machines;
@@ -45,6 +47,9 @@ pub struct Job {
     pub gigabytes: f64,
     #[arg(long, default_value_t = 2048)]
     pub shards: u32,
+    /// Have any members of each zone leave, as if a person had named their hosts, and not the most junior
+    #[arg(long)]
+    pub named: bool,
     /// Give this many shards 2.9 GB more, each with two replicas on leavers
     #[arg(long, default_value_t = 0)]
     pub large_shards: usize,
@@ -119,6 +124,7 @@ impl Job {
         world.run_for(CALM);
         let p99_before = gauges::take_p99(&mut world);
         let (began, moved_before) = (world.now, world.totals.copied_bytes);
+        let before = gauges::replica_sets(&world);
         let (sources, receivers) = self.request(&mut world);
         let held_before = gauges::bytes_on(&world, &receivers);
         let mut outcome = Outcome { p99_before, ..Outcome::default() };
@@ -138,6 +144,7 @@ impl Job {
         let sent = receivers.iter().map(|id| world.machine(*id).sent_bytes).sum::<u64>();
         outcome.from_receivers = sent as f64 / outcome.moved_bytes as f64;
         outcome.peers = gauges::peers(&world);
+        outcome.layout = gauges::Layout::between(&world, &before);
         let plain_rate = world.hardware.plain_copy(&mut world.random, &sources, &receivers);
         outcome.plain_copy = Duration::from_secs_f64(outcome.least_bytes as f64 / plain_rate);
         let nearly_all = world.totals.copied_bytes - outcome.moved_bytes / 100;
@@ -146,8 +153,8 @@ impl Job {
         outcome.p99_during = gauges::take_p99(&mut world);
         let rate = Resources::unhindered(&world).most_into(&receivers, &sources);
         outcome.shortest = Duration::from_secs_f64(outcome.least_bytes as f64 / rate);
-        let staying = (1..=if self.lose_zone { self.from } else { self.to }).map(MemberId);
-        let held = staying
+        let staying = if self.lose_zone { (1..=self.from).map(MemberId).collect() } else { self.stayers() };
+        let held = staying.into_iter()
             .map(|id| gauges::bytes_on(&world, &[id].into()))
             .filter(|bytes| *bytes > 0)
             .collect::<Vec<_>>();
@@ -157,6 +164,22 @@ impl Job {
             prove(&mut world, sources, &mut outcome);
         }
         outcome
+    }
+
+    fn leavers(&self) -> BTreeSet<MemberId> {
+        let mut ids = Vec::from_iter(1..=self.from);
+        if self.named {
+            ids.shuffle(&mut StdRng::seed_from_u64(self.seed));
+        }
+        let in_zone = |zone: u32| {
+            let count = (self.to + 1..=self.from).filter(|id| id % ZONES == zone).count();
+            ids.iter().rev().filter(move |id| *id % ZONES == zone).take(count)
+        };
+        (0..ZONES).flat_map(in_zone).map(|id| MemberId(*id)).collect()
+    }
+
+    fn stayers(&self) -> BTreeSet<MemberId> {
+        &(1..=self.from.max(self.to)).map(MemberId).collect() - &self.leavers()
     }
 
     fn even_bytes(&self) -> f64 {
@@ -178,13 +201,13 @@ impl Job {
         let mut large_left = self.large_shards;
         for shard in (0..self.shards).map(|shard| ShardId(shard as u16)) {
             let mut bytes = mean_bytes * world.random.random_range(0.95..1.05);
-            let leavers = (self.to + 1..=self.from).map(|id| &world.members[&MemberId(id)]);
+            let leavers = self.leavers().into_iter().map(|id| &world.members[&id]);
             if large_left > 0 && leavers.filter(|leaver| leaver.is_full(shard)).count() == LARGE_MOVES {
                 (bytes, large_left) = (bytes + LARGE_SHARD_BYTES, large_left - 1);
             }
             world.pad(shard, bytes as u64);
         }
-        assert_eq!(large_left, 0, "too few shards have two replicas on leavers; try another seed");
+        assert_eq!(large_left, 0, "too few shards have two replicas on leavers; try --named, or another seed");
         if self.large_shards > 0 {
             // The leader hears of the sizes, and moves small shards away from the large ones.
             world.run_for(CALM);
@@ -223,10 +246,10 @@ impl Job {
             world.run_for(PAUSE);
             (BTreeSet::clone(&others), others)
         } else if self.to < self.from {
-            let (leavers, if_version) = (ids(self.to + 1..=self.from), world.observe().exclusion_version);
+            let (leavers, if_version) = (self.leavers(), world.observe().exclusion_version);
             world.change(Change::SetPolicy(Policy { drain_rate, ..Policy::default() }));
             world.change(Change::Exclude { if_version, members: leavers.clone() });
-            (leavers, ids(1..=self.to))
+            (leavers, self.stayers())
         } else {
             let newcomers = ids(self.from + 1..=self.to);
             world.change(Change::SetPolicy(Policy {
@@ -247,7 +270,7 @@ impl Job {
     fn watch(&self, world: &mut World, half: u64, outcome: &mut Outcome) -> Vec<(Time, u64)> {
         let (began, gap) = (world.now, Duration::from_secs(self.pause_every));
         let (mut progress, mut is_deleted) = (Vec::new(), self.no_deletion);
-        let mut victim = self.destroy_receiver.then_some(MemberId(self.to - 1));
+        let mut victim = self.stayers().into_iter().nth_back(1).filter(|_| self.destroy_receiver);
         let mut forecasts: Vec<(Time, f64)> = Vec::new();
         let (mut first_byte, moved_before) = (began, world.totals.copied_bytes);
         let mut next_pause = began + gap.mul_f64(world.random.random());

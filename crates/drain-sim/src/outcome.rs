@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use crate::gauges::Layout;
 use crate::job::MB;
 
 #[derive(Clone, Debug, Default)]
@@ -22,6 +23,7 @@ pub struct Outcome {
     /// From the first byte on, in bytes a second.
     pub into_each: f64,
     pub peers: f64,
+    pub layout: Layout,
     /// The share of the bytes that receivers sent.
     pub from_receivers: f64,
     pub moved_bytes: u64,
@@ -51,6 +53,12 @@ impl Outcome {
             last_percent: time(|it| it.last_percent),
             from_receivers: number(|it| it.from_receivers),
             peers: number(|it| it.peers),
+            layout: Layout {
+                sets_before: number(|it| it.layout.sets_before),
+                sets: number(|it| it.layout.sets),
+                read_for_each: number(|it| it.layout.read_for_each),
+                crossing: number(|it| it.layout.crossing),
+            },
             into_each: number(|it| it.into_each),
             moved_bytes: number(|it| it.moved_bytes as f64) as u64,
             least_bytes: number(|it| it.least_bytes as f64) as u64,
@@ -70,7 +78,8 @@ impl fmt::Display for Outcome {
             f,
             "{:.1} s: drain {drain:.1} ({:.2} of the shortest, {:.2} of a plain copy), then comparisons {:.1} and reading back {:.1}; \
              {:.0} MB/s into each ({:.0}% from receivers), {:.0} GB ({:.3} of the least), last 1% {:.1}% of the time, \
-             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}, {:.1} peers, foreseen {:.2} to {:.2}",
+             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}, {:.1} peers, {:.0} sets of {:.0}, \
+             {:.2} read for each moved, {:.0}% to other zones, foreseen {:.2} to {:.2}",
             (self.drain + self.proof).as_secs_f64(),
             drain / self.shortest.as_secs_f64(),
             self.drain.div_duration_f64(self.plain_copy),
@@ -86,6 +95,10 @@ impl fmt::Display for Outcome {
             self.short_of_copies.as_secs_f64(),
             self.imbalance,
             self.peers,
+            self.layout.sets,
+            self.layout.sets_before,
+            self.layout.read_for_each,
+            100.0 * self.layout.crossing,
             self.foreseen.0,
             self.foreseen.1,
         )

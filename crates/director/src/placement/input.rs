@@ -31,6 +31,10 @@ pub(crate) struct Item {
     pub live_zones: Vec<usize>,
     /// The primaries that would cost no change, best first.
     pub incumbents: Vec<usize>,
+    /// Where the last plan put it, less the members that are no sites.
+    pub home: Vec<usize>,
+    /// Equal for shards that the last plan put on the same members, leavers too.
+    pub origin: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +83,23 @@ impl Item {
     /// Whether a replica there would be one more live copy.
     pub(super) fn is_repaired_in(&self, zone: usize) -> bool {
         self.lacks_a_zone() && !self.live_zones.contains(&zone)
+    }
+
+    /// Whether it is short of copies, and just one of its replicas is to be chosen.
+    pub(super) fn is_lone_repair(&self) -> bool {
+        self.needs_repair && self.slots.iter().filter(|slot| slot.tie > Tie::Planned).count() == COPIES - 1
+    }
+
+    pub(super) fn has_planned_replica(&self) -> bool {
+        self.slots.iter().any(|slot| slot.tie == Tie::Planned)
+    }
+
+    /// The sites that it would cost something to give up, in order.
+    pub(super) fn fixed_sites(&self) -> Vec<usize> {
+        let mut sites =
+            Vec::from_iter(self.slots.iter().filter(|it| it.tie > Tie::Planned).map(|it| it.site));
+        sites.sort_unstable();
+        sites
     }
 
     pub(super) fn vacancies(&self) -> usize {

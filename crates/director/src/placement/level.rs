@@ -1,4 +1,4 @@
-//! Evens sites out. Every move brings two sites closer together, so it comes to an end, and running
+//! Evens sites out replica by replica, where whole sets can't. Every move brings two sites closer together, so it comes to an end, and running
 //! it again moves nothing.
 
 use std::cmp::Reverse;
@@ -7,13 +7,20 @@ use std::ops::RangeInclusive;
 
 use ebb_protocol::COPIES;
 
-use super::input::{Item, Rebalance, Tie};
+use super::input::{Item, Rebalance, Slot, Tie};
+use super::settle::NEEDED_PERCENT;
 use super::{Layout, Load, SLACK_PERCENT};
 
 /// A site's load, in percent of its quota, outside which data is copied just to even things out.
 pub(super) const TOLERATED_PERCENT: RangeInclusive<i64> = 60..=115;
 /// The same while the members stay as they are. The gap between the two is for changes of size.
 const TOLERATED_AT_REST_PERCENT: RangeInclusive<i64> = 50..=130;
+/// A site that whole sets have brought this near to its quota isn't worth new ones.
+pub(super) const NEAR_ENOUGH_PERCENT: RangeInclusive<i64> = 92..=110;
+
+fn is_intolerable(load: &Load, tolerated: &RangeInclusive<i64>) -> bool {
+    !tolerated.contains(&load.of_quota) || load.of_zone > *tolerated.end()
+}
 
 /// An item's tie, whether it needs repair, its copyset and its index.
 type Offer = (Tie, bool, [usize; COPIES], usize);
@@ -21,32 +28,59 @@ type Offer = (Tie, bool, [usize; COPIES], usize);
 /// What one round of trades has learnt, so that no search is repeated.
 struct Round {
     movable: Tie,
+    chosen: fn(&Item) -> bool,
     lightest: i64,
     /// Sites, each with a zone to which none of its items can move.
     closed: BTreeSet<(usize, usize)>,
-    /// Sites that have given up a replica that was in place, in any round. A copy to one would only make up for that.
-    givers: BTreeSet<usize>,
 }
 
 impl Layout<'_> {
+    /// Repairs have no sets to keep to. Other replicas are left to this only where `settle` has failed.
     pub(super) fn level_planned(&mut self) {
-        self.level(Tie::Planned, |load| (load.of_quota - 100).abs() > 2 * SLACK_PERCENT);
+        let is_uneven = |load: Load| (load.of_quota - 100).abs() > 2 * SLACK_PERCENT;
+        self.level(Tie::Planned, Item::is_lone_repair, Vec::new(), is_uneven);
+        self.level(Tie::Planned, |_| true, Vec::new(), |load| is_intolerable(&load, &TOLERATED_PERCENT));
     }
 
-    pub(super) fn level_held(&mut self, rebalance: Rebalance) {
+    /// Returns whether some site is left short until the repairs are over.
+    pub(super) fn level_held(&mut self, rebalance: Rebalance) -> bool {
         let tolerated = match rebalance {
-            Rebalance::Never => return,
+            Rebalance::Never => return false,
             Rebalance::IfUneven => TOLERATED_PERCENT,
             Rebalance::IfFarFromEven => TOLERATED_AT_REST_PERCENT,
         };
-        self.level(Tie::Held, |load| !tolerated.contains(&load.of_quota) || load.of_zone > *tolerated.end());
+        let is_uneven = |load: Load| is_intolerable(&load, &tolerated);
+        let mut uneven = self.uneven_sites(is_uneven);
+        let is_short = |site: &usize| self.is_outside(*site, *NEEDED_PERCENT.start()..=i64::MAX);
+        let needy = Vec::from_iter((0..self.sites.len()).filter(is_short));
+        if !uneven.is_empty() && !needy.is_empty() {
+            let is_in_repair = |item: &Item| {
+                let is_under_way =
+                    |slot: &Slot| slot.tie != Tie::Held && item.is_repaired_in(self.sites[slot.site].zone);
+                !item.live_zones.is_empty() && item.slots.iter().any(is_under_way)
+            };
+            if self.items.iter().any(is_in_repair) && !(0..self.sites.len()).any(|site| self.is_tight(site)) {
+                return true;
+            }
+            self.regroup(&needy);
+            uneven.retain(|site| self.is_outside(*site, NEAR_ENOUGH_PERCENT));
+        }
+        self.level(Tie::Held, |_| true, uneven, is_uneven);
+        false
     }
 
-    /// Moves replicas that are tied no harder than `movable`.
-    fn level(&mut self, movable: Tie, is_uneven: impl Fn(Load) -> bool) {
-        let mut uneven = Vec::new();
-        let lightest = self.items.iter().map(Item::weight).min().unwrap_or(0);
-        let round = &mut Round { movable, lightest, closed: BTreeSet::new(), givers: BTreeSet::new() };
+    /// Moves replicas of the chosen items that are tied no harder than `movable`.
+    fn level(
+        &mut self,
+        movable: Tie,
+        chosen: fn(&Item) -> bool,
+        mut uneven: Vec<usize>,
+        is_uneven: impl Fn(Load) -> bool,
+    ) {
+        let Some(lightest) = self.items.iter().filter(|item| chosen(item)).map(Item::weight).min() else {
+            return;
+        };
+        let round = &mut Round { movable, chosen, lightest, closed: BTreeSet::new() };
         loop {
             uneven.extend(self.uneven_sites(&is_uneven));
             uneven.sort_by_key(|site| (-self.excess[*site].abs(), *site));
@@ -75,7 +109,7 @@ impl Layout<'_> {
 
     /// Moves replicas between the site and those at the other extreme, and returns how many.
     fn trade(&mut self, site: usize, round: &mut Round, in_runs: bool) -> usize {
-        let Round { movable, lightest, .. } = *round;
+        let Round { movable, chosen, lightest, .. } = *round;
         if self.excess[site].abs() < if in_runs { lightest } else { lightest / 2 } {
             return 0;
         }
@@ -91,11 +125,13 @@ impl Layout<'_> {
             if self.heaviest_move(from, to, in_runs) < lightest {
                 break;
             }
-            if round.givers.contains(&to) || round.closed.contains(&(from, self.sites[to].zone)) {
+            if self.givers.contains(&to) || round.closed.contains(&(from, self.sites[to].zone)) {
                 continue;
             }
             let could_go = |&(_, item): &(i64, usize)| {
-                self.items[item].tie_to(from) <= Some(movable) && self.is_open_to(to, item, Some(from))
+                self.items[item].tie_to(from) <= Some(movable)
+                    && chosen(&self.items[item])
+                    && self.is_open_to(to, item, Some(from))
             };
             if !self.contents[from].iter().any(could_go) {
                 round.closed.insert((from, self.sites[to].zone));
@@ -103,13 +139,13 @@ impl Layout<'_> {
             }
             let mut offers = self.offers(from, to, movable, in_runs);
             while let Some(Reverse((tie, .., item))) = offers.pop() {
-                if !self.helps(item, from, to, in_runs) {
+                if !chosen(&self.items[item]) || !self.helps(item, from, to, in_runs) {
                     continue;
                 }
                 if sign * self.excess[site] < self.items[item].weight() / 2 {
                     return moves;
                 }
-                round.givers.extend((tie == Tie::Held).then_some(from));
+                self.givers.extend((tie == Tie::Held).then_some(from));
                 self.remove(from, item);
                 self.add(to, item);
                 moves += 1;

@@ -63,7 +63,10 @@ pub(super) fn choose(sites: &[Site], items: &[Item]) -> Vec<Vec<usize>> {
     for item in leaderless {
         choice.promote(item, choice.least_busy(item).unwrap_or(choice.homes[item][0]));
     }
-    while order.iter().filter(|item| choice.improve(**item)).count() > 0 {}
+    // It takes more to begin than to go on, so that the next count finds no move that only just helps.
+    if order.iter().any(|item| choice.better_primary(*item, 2 * choice.scale.noise).is_some()) {
+        while order.iter().filter(|item| choice.improve(**item)).count() > 0 {}
+    }
     choice.homes
 }
 
@@ -77,12 +80,16 @@ struct Choice<'a> {
 impl Choice<'_> {
     /// Returns whether the item's primary moved.
     fn improve(&mut self, item: usize) -> bool {
-        let (Scale { weights, tolerated, noise }, from) = (&self.scale, self.loads[self.homes[item][0]]);
+        self.better_primary(item, self.scale.noise).inspect(|to| self.hand_over(item, *to)).is_some()
+    }
+
+    fn better_primary(&self, item: usize, noise: u64) -> Option<usize> {
+        let (Scale { weights, tolerated, .. }, from) = (&self.scale, self.loads[self.homes[item][0]]);
         let helps = |to: &usize| {
             from > self.loads[*to] + weights[item] + noise
                 && !(tolerated.contains(&from) && tolerated.contains(&self.loads[*to]))
         };
-        self.least_busy(item).filter(helps).inspect(|to| self.hand_over(item, *to)).is_some()
+        self.least_busy(item).filter(helps)
     }
 
     fn least_busy(&self, item: usize) -> Option<usize> {

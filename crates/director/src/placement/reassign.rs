@@ -1,8 +1,9 @@
-//! Moves single planned replicas between sites, as far as that needs no levelling afterwards.
+//! Moves planned shards between sets, as far as that needs no levelling afterwards.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use super::catalog::{Set, only_in};
+use super::cells::Cells;
 use super::input::{Item, Site};
 use super::{Layout, primaries};
 
@@ -11,41 +12,56 @@ const ALLOWED_PERCENT: RangeInclusive<i64> = 62..=113;
 /// To relieve a site that would hold up the drain. `level` tolerates this until the members change again.
 const ALLOWED_IN_NEED_PERCENT: RangeInclusive<i64> = 52..=128;
 
-pub(crate) struct Reassignment<'a>(Layout<'a>);
+pub(crate) struct Reassignment<'a>(Layout<'a>, Cells);
 
 impl<'a> Reassignment<'a> {
     pub fn new(sites: &'a [Site], items: Vec<Item>) -> Self {
-        Self(Layout::new(sites, items))
+        let layout = Layout::new(sites, items);
+        let cells = layout.cells();
+        Self(layout, cells)
     }
 
-    /// Counts the sites that `to` would come to share a shard with. Each costs messages from then on.
-    pub fn new_peers(&self, from: usize, to: usize) -> impl Fn(usize) -> usize {
-        let sites_of = |item: usize| self.0.items[item].slots.iter().map(|slot| slot.site);
-        let peers: BTreeSet<usize> =
-            self.0.contents[to].iter().flat_map(|(_, item)| sites_of(*item)).collect();
-        move |item| sites_of(item).filter(|site| *site != from && !peers.contains(site)).count()
+    pub fn set_of(&self, item: usize) -> Option<Set> {
+        Some(&self.0.items[item]).filter(|item| item.vacancies() == 0).map(Item::copyset)
+    }
+
+    pub fn sets_in_use(&self) -> usize {
+        self.0.catalog.in_use()
+    }
+
+    pub fn is_in_use(&self, set: Set) -> bool {
+        self.0.catalog.has(set)
+    }
+
+    /// Those in use that have all of these sites.
+    pub fn sets_with(&self, sites: &[usize]) -> Vec<Set> {
+        self.0.catalog.with(sites).collect()
+    }
+
+    pub fn joins_cells(&self, set: Set) -> bool {
+        !self.1.are_together(set)
     }
 
     /// Returns whether the item was moved.
-    pub fn try_move(&mut self, item: usize, from: usize, to: usize, is_in_need: bool) -> bool {
+    pub fn try_move(&mut self, item: usize, to: Set, is_in_need: bool) -> bool {
         let allowed = if is_in_need { ALLOWED_IN_NEED_PERCENT } else { ALLOWED_PERCENT };
         let layout = &mut self.0;
-        let weight = layout.items[item].weight();
+        let (from, weight) = (layout.items[item].copyset(), layout.items[item].weight());
         let load = |site: usize, by| super::percent(layout.excess[site] + by, layout.quota[site]);
-        let stays_near_quotas = load(from, -weight) >= *allowed.start() && load(to, weight) <= *allowed.end();
-        if !stays_near_quotas || !layout.accepts(to, item, Some(from)) {
+        let stays_near_quotas = only_in(from, to).all(|site| load(site, -weight) >= *allowed.start())
+            && only_in(to, from).all(|site| load(site, weight) <= *allowed.end());
+        if !stays_near_quotas || !layout.try_put(item, to) {
             return false;
         }
-        layout.remove(from, item);
-        layout.add(to, item);
-        let zones = [from, to].map(|site| layout.sites[site].zone);
+        let zones =
+            Vec::from_iter(only_in(from, to).chain(only_in(to, from)).map(|it| layout.sites[it].zone));
         let is_even =
             layout.sites.iter().zip(layout.loads()).all(|(site, load)| {
                 !site.takes || !zones.contains(&site.zone) || load.of_zone <= *allowed.end()
             });
         if !is_even {
-            layout.remove(to, item);
-            layout.add(from, item);
+            only_in(to, from).for_each(|site| layout.remove(site, item));
+            only_in(from, to).for_each(|site| layout.add(site, item));
         }
         is_even
     }

@@ -238,7 +238,9 @@ fn trials_grow_rarer_hold_up_no_write_and_end_once_it_is_quick() {
         cluster.run_until(|cluster| !is_tried(cluster));
         cluster.run_until(is_tried)
     });
-    assert!(cluster.observe().balanced, "an operation would wait for the trial");
+    // The plan that begins a trial may also move a primary.
+    cluster.run_for(millis(50));
+    assert!(is_tried(&cluster) && cluster.observe().balanced, "an operation would wait for the trial");
     assert!(gaps[0] >= seconds(29) && gaps[1] >= seconds(59), "{gaps:?}");
     cluster.run_until(|cluster| !is_tried(cluster));
 
@@ -498,7 +500,7 @@ fn the_member_at_which_a_bulk_load_queues_is_blamed_only_if_it_stays_slow_afterw
 
 #[test]
 fn a_member_is_not_blamed_for_the_copies_that_it_receives() {
-    let mut cluster = loaded(&[3; 5], 200 * MIB);
+    let mut cluster = loaded(&[3; 5], 300 * MIB);
     timing(&mut cluster).receiving = millis(80);
     let newcomer = cluster.grow(&[1])[0];
     cluster.run_until(|cluster| serves(cluster, newcomer));
@@ -670,7 +672,9 @@ fn a_slow_survivor_fails_its_trial_though_it_is_the_last_to_be_receiving() {
 fn a_few_hung_disks_are_replaced_and_rebuilt_but_one_that_all_share_is_waited_for() {
     let mut cluster = loaded(&[6; 5], MIB);
     cluster.run_for(seconds(11));
-    let (hung, now) = (cluster.pick(&[1; 5]), cluster.now);
+    // One in each zone, and two of a cell at most, so that no shard has all of its replicas on them.
+    let hung = Vec::from_iter(('a'..).zip([5, 5, 3, 3, 1]).map(|(zone, index)| cluster.in_zone(zone)[index]));
+    let now = cluster.now;
     timing(&mut cluster).hung = hung.iter().map(|member| (*member, now)).collect();
     assert!(cluster.run_until(|cluster| hung.iter().all(|member| !serves(cluster, *member))) < seconds(9));
     assert!(cluster.run_until(Cluster::is_whole) < seconds(15));

@@ -5,8 +5,14 @@ use ebb_protocol::capacity::{Grain, Holder, LOG_RESERVE_BYTES, Usage, spread};
 
 use super::*;
 
+mod sets;
+
 const MIB: u64 = 1 << 20;
 const GOALS: Goals = Goals { scatter_width: 4, rebalance: Rebalance::IfUneven };
+
+fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Vec<Vec<usize>> {
+    super::place(sites, items, goals).homes
+}
 
 /// On an empty disk with this capacity.
 fn site(zone: usize, disk: u32, mebibytes: u64) -> Site {
@@ -198,7 +204,9 @@ fn a_dead_members_repairs_go_to_many_members_though_an_empty_one_has_taken_its_p
             added.for_each(|site| repairs[site] += 1);
         }
         assert!(repairs.iter().all(|count| *count <= most), "{repairs:?}");
-        let (bytes, _) = placed(&sites, items);
+        let repaired = super::place(&sites, items, GOALS);
+        assert!(repaired.awaits_repairs);
+        let (bytes, _) = placed(&sites, repaired.homes.iter().map(|home| item(10, home)).collect());
         assert!(bytes.iter().all(|bytes| bytes.abs_diff(960) <= 100), "{bytes:?}");
     }
 }
