@@ -289,6 +289,12 @@ impl Objects {
         Some(self.snapshot_with(self.clusters.get(cluster)?.clone()))
     }
 
+    /// Goes by the name, so that a dry run and the request itself agree. It fits the numbers of any JSON reader.
+    pub fn salt_for(&self, name: &str) -> u64 {
+        let is_alone = self.clusters.keys().all(|other| other == name);
+        if is_alone { 0 } else { xxhash_rust::xxh3::xxh3_64(name.as_bytes()) >> 11 }
+    }
+
     /// The snapshot of a cluster that need not be stored yet.
     pub fn snapshot_with(&self, cluster: Cluster) -> Snapshot {
         let name = cluster.name();
@@ -307,7 +313,7 @@ impl Objects {
             hosts: self.hosts.clone(),
             host_load: host_load.into_iter().map(|(host, count)| (host.into(), count)).collect(),
             claims_of_others: changing.map(|other| (other.id, other.requests.claims.clone())).collect(),
-            salt: others().fold(0, |salt, other| salt ^ other.id.0),
+            salt: cluster.requests.salt.unwrap_or_else(|| self.salt_for(name)),
             volumes: self.volumes_of(name).map(|(id, volume)| (id, volume.clone())).collect(),
             pods: self.pods_of(name).map(|(id, pod)| (id, pod.clone())).collect(),
             tombstones: self
@@ -356,7 +362,7 @@ pub struct Snapshot {
     /// Other clusters' members on each host, once their accepted changes are done.
     pub host_load: BTreeMap<String, u32>,
     pub claims_of_others: Vec<(ClusterId, Claims)>,
-    /// Differs from that of every other cluster, so that they break ties differently. Zero if there is no other.
+    /// Differs from that of every other cluster, so that they break ties differently. Zero for the first.
     #[serde(default)]
     pub salt: u64,
     /// The roster.

@@ -107,6 +107,7 @@ impl Observer<'_> {
         Observation {
             version: self.view.map.version(),
             shard_bytes: Vec::new(),
+            shard_members: Vec::new(),
             fence: self.view.map.fence,
             exclusion_version: self.view.map.exclusion_version,
             last_member: self.view.map.last_member(),

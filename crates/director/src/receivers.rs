@@ -2,7 +2,7 @@
 //! `copies::reassign` has the rules, and finds the late copies.
 //!
 //! A shard goes to a replica set that is in use if any will do. A new set is opened only while the cluster has fewer
-//! than is usual for its members, leavers included, or for a repair, or for a receiver that is far behind.
+//! than is usual for its members, leavers included, or for a repair, or for a receiver that crawls.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +18,9 @@ use crate::proposer::Proposer;
 /// How many times as long a copy must take where it is, to be moved before it has begun.
 const GAIN_IF_WAITING: f64 = 1.1;
 
+/// A receiver that never reaches this part of the median one's speed is at fault, and no longer just a slower machine.
+const CRAWL: f64 = 0.25;
+
 /// Only so many of the latest receivers are looked at in one round.
 const EXTREMES: usize = 32;
 /// Each move weighs many sets for each of a receiver's copies. A round ends after this many, or the leader would be
@@ -31,6 +34,8 @@ struct Round<'a> {
     layout: Reassignment<'a>,
     backlogs: BTreeMap<usize, Backlog>,
     lone_speed: f64,
+    /// In bytes a second.
+    crawl: f64,
     most_sets: usize,
     weighed: usize,
 }
@@ -43,7 +48,10 @@ impl Planning {
         }
         let candidates = planner.present_candidates();
         let by_site = |(member, backlog)| Some((*candidates.index.get(&member)?, backlog));
+        let mut speeds = Vec::from_iter(by_receiver.values().map(|it| it.best_bytes_per_second));
+        speeds.sort_by(f64::total_cmp);
         let mut round = Round {
+            crawl: speeds.get(speeds.len() / 2).map_or(0.0, |median| median * CRAWL),
             view,
             members: &candidates.members,
             layout: planner.as_planned(&candidates),
@@ -84,9 +92,10 @@ impl Round<'_> {
             if !seen.insert((set, fixed.clone(), copy.has_begun)) {
                 continue;
             }
+            let situation = self.view.situation(copy.shard);
             let may_open = self.layout.sets_in_use() < self.most_sets
-                || is_in_need
-                || self.view.situation(copy.shard).live_copies() < COPIES;
+                || is_in_need && self.backlogs[&from].best_bytes_per_second < self.crawl
+                || situation.live_copies() < COPIES && situation.owed().count() == 1;
             let others = self.backlogs.keys().filter(|to| may_open && !set.contains(to));
             let mut targets = self.layout.sets_with(&fixed);
             targets.extend(others.map(|to| swapped(set, from, *to)));
@@ -99,7 +108,13 @@ impl Round<'_> {
                     continue;
                 };
                 let is_new = !self.layout.is_in_use(target);
-                let cost = (copy.has_begun, is_new, is_new && self.layout.joins_cells(target), millis);
+                let cost = (
+                    copy.has_begun,
+                    is_new,
+                    is_new && self.layout.joins_cells(target),
+                    self.layout.changes_zones(set, target),
+                    millis,
+                );
                 moves.push((cost, copy, set, target));
             }
         }

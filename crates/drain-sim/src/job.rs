@@ -154,7 +154,8 @@ impl Job {
         let rate = Resources::unhindered(&world).most_into(&receivers, &sources);
         outcome.shortest = Duration::from_secs_f64(outcome.least_bytes as f64 / rate);
         let staying = if self.lose_zone { (1..=self.from).map(MemberId).collect() } else { self.stayers() };
-        let held = staying.into_iter()
+        let held = staying
+            .into_iter()
             .map(|id| gauges::bytes_on(&world, &[id].into()))
             .filter(|bytes| *bytes > 0)
             .collect::<Vec<_>>();
@@ -207,7 +208,10 @@ impl Job {
             }
             world.pad(shard, bytes as u64);
         }
-        assert_eq!(large_left, 0, "too few shards have two replicas on leavers; try --named, or another seed");
+        assert_eq!(
+            large_left, 0,
+            "too few shards have two replicas on leavers; try --named, or another seed"
+        );
         if self.large_shards > 0 {
             // The leader hears of the sizes, and moves small shards away from the large ones.
             world.run_for(CALM);

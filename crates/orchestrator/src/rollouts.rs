@@ -22,7 +22,9 @@ impl Service {
 
     pub async fn advance_rollouts(&self) -> Result<Reply> {
         let clusters = clusters_in_turn(&self.feed.read().objects);
-        let observed = self.observe_all(clusters, Instant::now() + PATIENCE).await;
+        // A cluster whose data is moving has mostly had its step, and chosen its leavers.
+        let observed =
+            self.observe_with_shards(clusters, Instant::now() + PATIENCE, |seen| seen.balanced).await;
         Ok(self.writer.submit(Request::AdvanceRollouts, observed).await?.0)
     }
 }

@@ -159,7 +159,7 @@ impl Service {
             _ => BTreeMap::new(),
         };
         let deadline = Instant::now() + if dry_run && !is_rollout { QUESTION_PATIENCE } else { PATIENCE };
-        let observed = self.observe_all(clusters, deadline).await;
+        let observed = self.observe_with_shards(clusters, deadline, |_| true).await;
         let answering: BTreeSet<String> = observed.keys().cloned().collect();
         let must_last = !dry_run && !matches!(command, Command::DeletePods { .. } | Command::Note { .. });
         let request = Request::User { by: by.name.clone(), dry_run, command };
@@ -188,14 +188,24 @@ impl Service {
 
     /// Observes these clusters, and leaves out any that doesn't answer in time.
     pub async fn observe_all(&self, clusters: BTreeSet<String>, deadline: Instant) -> Observations {
+        self.observe_with_shards(clusters, deadline, |_| false).await
+    }
+
+    /// The list of shards is long, so it is fetched only where a forecast needs it, or leavers may be chosen.
+    pub async fn observe_with_shards(
+        &self,
+        clusters: BTreeSet<String>,
+        deadline: Instant,
+        may_shrink: fn(&Observation) -> bool,
+    ) -> Observations {
         let observe = async |name: String| {
             let observation = timeout_at(deadline, self.observer.observe(&name)).await.ok()??;
             let mut observation = Arc::unwrap_or_clone(observation);
-            if ebb_plan::has_outsized_shards(&observation)
+            if (may_shrink(&observation) || ebb_plan::has_outsized_shards(&observation))
                 && let Ok(Ok(AdminReply::Shards(shards))) =
                     timeout_at(deadline, self.observer.ask(&name, &AdminRequest::Shards)).await
             {
-                observation.shard_bytes = shards.iter().map(|shard| shard.bytes).collect();
+                observation.add_shards(&shards);
             }
             Some((name, observation))
         };

@@ -11,7 +11,7 @@ use ebb_api::words::{bytes, list};
 use ebb_api::{Host, HostPreview, Size};
 use ebb_protocol::admin::Observation;
 use ebb_protocol::capacity::{
-    Claim, Claims, DiskSpace, Grain, Holder, LEAST_LOG_BYTES, Limit, spread, weight,
+    Claim, Claims, DiskSpace, Grain, Holder, LEAST_LOG_BYTES, Limit, ample, spread, weight,
 };
 use ebb_protocol::{COPIES, ClusterId, MemberId};
 
@@ -256,6 +256,11 @@ impl<'a> Forecast<'a> {
         let disk_limits = Vec::from_iter(disk_limits);
 
         let (total, mut zones) = (data.saturating_mul(COPIES as u64), BTreeMap::new());
+        let in_use = disks.disks.iter().zip(&members_on).filter(|(_, members)| **members > 0);
+        let of_others: u64 =
+            in_use.filter_map(|(disk, _)| Some(disk.space?.usage.data.saturating_sub(disk.own))).sum();
+        let count = shares.len().max(1) as u64;
+        let ample = ample(total / count, of_others / count);
         let holder = |share: &Share<'a>| {
             let (disk, next_zone) = (disks.index(share.host), zones.len());
             let part_of_disk = left_at(Limit::Write, disk) / members_on[disk];
@@ -267,7 +272,7 @@ impl<'a> Forecast<'a> {
             Holder {
                 zone: *zones.entry(share.zone).or_insert(next_zone),
                 disk,
-                weight: weight(volume_size, part_of_disk, total / shares.len() as u64),
+                weight: weight(volume_size, part_of_disk, ample),
                 limit: usable(limit, volume_size, 0).max(inherited).max(if is_resized {
                     0
                 } else {

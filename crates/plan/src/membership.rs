@@ -64,7 +64,7 @@ impl Cause {
             Cause::SurplusDown => format!("zone {zone} shrinks to {wanted}, and it is down"),
             Cause::Surplus => {
                 format!(
-                    "zone {zone} shrinks to {wanted}, and it frees a host, or has the fullest one or the least to move"
+                    "zone {zone} shrinks to {wanted}, and it frees a host, has the fullest one, or goes with its replica sets"
                 )
             }
         }
@@ -107,8 +107,21 @@ impl<'a> Membership<'a> {
             zones.entry(member.zone()).or_default().push(member);
         }
         let disks = OnceCell::new();
-        for (zone, members) in zones {
-            plan.size_zone(world, &disks, zone, members);
+        let undone =
+            |member: &&Member| world.state.displaced.contains(&member.id) && may_return(world, member);
+        let (kept, marked): (Vec<&Member>, Vec<_>) =
+            zones.values().flatten().partition(|member| member.stage.is_none() || undone(member));
+        let surplus = crate::surplus::choose(world, &disks, &kept);
+        for member in kept.iter().filter(|it| surplus.contains(&it.id) && it.stage.is_none()) {
+            plan.leavers.insert(member.id, if is_out(member) { Cause::SurplusDown } else { Cause::Surplus });
+        }
+        for zone in zones.into_keys() {
+            let [kept, marked] = [&kept, &marked].map(|members| {
+                Vec::from_iter(
+                    members.iter().copied().filter(|it| it.zone() == zone && !surplus.contains(&it.id)),
+                )
+            });
+            plan.fill_zone(world, &disks, zone, kept, marked);
         }
         if plan.obstacle.is_none() && plan.gives_up_room(world) {
             // The request may have been admitted while the size of the data was unknown.
@@ -218,30 +231,16 @@ impl<'a> Membership<'a> {
         self.leavers.extend(dead);
     }
 
-    fn size_zone(
+    fn fill_zone<'m>(
         &mut self,
         world: &World<'a>,
         disks: &OnceCell<Disks<'a>>,
         zone: &str,
-        members: Vec<&Member<'a>>,
+        mut kept: Vec<&'m Member<'a>>,
+        mut marked: Vec<&'m Member<'a>>,
     ) {
         let disks = || disks.get_or_init(|| Disks::new(world));
-        let wanted = world.cluster.layout.zones.get(zone).map_or(0, |&count| count as usize);
-        let voters = world.voters();
-        let undone =
-            |member: &Member| world.state.displaced.contains(&member.id) && may_return(world, member);
-        let (mut kept, mut marked): (Vec<_>, Vec<_>) =
-            members.into_iter().partition(|member| member.stage.is_none() || undone(member));
-
-        if kept.len() > wanted {
-            for member in
-                take_surplus(world, disks(), &mut kept, wanted).into_iter().filter(|it| it.stage.is_none())
-            {
-                self.leavers
-                    .insert(member.id, if is_out(member) { Cause::SurplusDown } else { Cause::Surplus });
-            }
-        }
-
+        let (wanted, voters) = (wanted_in(world, zone), world.voters());
         marked.retain(|member| may_return(world, member));
         marked.sort_by_key(|member| Reverse((fitness(world, member), cost_to_move(world, member, &voters))));
         kept.extend(marked.into_iter().take(wanted - kept.len()));
@@ -268,7 +267,8 @@ impl<'a> Membership<'a> {
             let name = &host.metadata.name;
             *on_disk.entry(tenancy.disks.index(name)).or_default() += on_host.get(name).unwrap_or(&0);
         }
-        let first = world.first_unused_id();
+        let (first, earlier) = (world.first_unused_id(), self.joiners.len());
+        let mut places = Vec::new();
         for _ in 0..count {
             let id = MemberId(first + self.joiners.len() as u32);
             let claimed = world.cluster.requests.claims.get(&id).map(|claim| claim.host.as_str());
@@ -294,9 +294,16 @@ impl<'a> Membership<'a> {
                 self.lacks_a_host = Some(zone.into());
                 return;
             };
+            places.push((*own, *host));
             *own += 1;
             tenancy.change(&host.metadata.name, 1);
             self.joiners.push(Joiner { id, host });
+        }
+        // Cells follow the members' numbers. So clusters on the same hosts share their cells, if they number them alike.
+        let joiners = &mut self.joiners[earlier..];
+        if joiners.iter().all(|new| !world.cluster.requests.claims.contains_key(&new.id)) {
+            places.sort_by_key(|(own, host)| (*own, &host.metadata.name));
+            joiners.iter_mut().zip(places).for_each(|(new, (_, host))| new.host = host);
         }
     }
 
@@ -339,7 +346,7 @@ impl<'w, 'a> Tenancy<'w, 'a> {
     }
 
     /// Of the host's disk, with `more` members on it.
-    fn fullness(&self, host: &str, more: i32) -> u32 {
+    pub fn fullness(&self, host: &str, more: i32) -> u32 {
         let disk = self.disks.index(host);
         let members = self.on_disk.get(&disk).unwrap_or(&0) + more;
         self.disks.fullness_with(disk, self.share.saturating_mul(members as u64))
@@ -359,37 +366,8 @@ impl<'w, 'a> Tenancy<'w, 'a> {
     }
 }
 
-/// Of members that are equally fit, those on hosts to be retired or freed leave first, then those on the fullest disks,
-/// and then those on the busiest hosts.
-fn take_surplus<'m, 'a>(
-    world: &World<'a>,
-    disks: &Disks<'a>,
-    kept: &mut Vec<&'m Member<'a>>,
-    wanted: usize,
-) -> Vec<&'m Member<'a>> {
-    let (voters, mut tenancy) = (world.voters(), Tenancy::new(world, disks, kept));
-    let place = |member: &Member| {
-        let place = world.snapshot.hosts_to_free.iter().position(|host| *host == member.volume.host);
-        (!member.awaits_its_turn, place.unwrap_or(usize::MAX))
-    };
-    let mut left =
-        Vec::from_iter(kept.drain(..).map(|member| (member, (fitness(world, member), place(member)))));
-    let mut surplus = Vec::new();
-    while left.len() > wanted {
-        let first_to_go = (0..left.len()).min_by_key(|&index| {
-            let ((member, fitness), host) = (&left[index], &left[index].0.volume.host);
-            (
-                fitness,
-                Reverse((tenancy.fullness(host, 0), tenancy.members(host))),
-                cost_to_move(world, member, &voters),
-            )
-        });
-        let (member, _) = left.swap_remove(first_to_go.expect("there are more than are wanted"));
-        tenancy.change(&member.volume.host, -1);
-        surplus.push(member);
-    }
-    kept.extend(left.into_iter().map(|(member, _)| member));
-    surplus
+pub fn wanted_in(world: &World, zone: &str) -> usize {
+    world.cluster.layout.zones.get(zone).map_or(0, |&count| count as usize)
 }
 
 /// The members that cost nothing to keep.
@@ -441,7 +419,7 @@ fn may_return(world: &World, member: &Member) -> bool {
 
 /// Of a zone's members, the least fit leave first and come back last. A claim holds the operator to the choice that
 /// was admitted, however disks have changed since.
-fn fitness(world: &World, member: &Member) -> [bool; 7] {
+pub fn fitness(world: &World, member: &Member) -> [bool; 7] {
     let undone = member.stage.is_some() && world.state.displaced.contains(&member.id);
     let newcomer = world.is_newcomer(member);
     let is_slow = [Hindrance::Sidelined, Hindrance::SlowMember]
@@ -453,9 +431,12 @@ fn fitness(world: &World, member: &Member) -> [bool; 7] {
     [undone, included, !is_out(member), has_sound_disk, !is_slow, !newcomer, is_claimed]
 }
 
-fn cost_to_move(world: &World, member: &Member, voters: &BTreeSet<MemberId>) -> impl Ord + use<> {
-    let has_clients = member.host.is_some_and(|host| host.gateway.clients_of(world.cluster.name()) > Some(0));
-    (voters.contains(&member.id), has_clients, member.bytes(), Reverse(member.id))
+pub fn cost_to_move(world: &World, member: &Member, voters: &BTreeSet<MemberId>) -> impl Ord + use<> {
+    (voters.contains(&member.id), has_clients(world, member), member.bytes(), Reverse(member.id))
+}
+
+pub fn has_clients(world: &World, member: &Member) -> bool {
+    member.host.is_some_and(|host| host.gateway.clients_of(world.cluster.name()) > Some(0))
 }
 
 /// The zone's hosts that may take new members.

@@ -246,12 +246,23 @@ pub struct Observation {
     /// The size of every shard. Empty unless the receiver has added it, from [`AdminRequest::Shards`].
     #[serde(skip)]
     pub shard_bytes: Vec<u64>,
+    /// The members of every shard's active epoch, likewise.
+    #[serde(skip)]
+    pub shard_members: Vec<Vec<MemberId>>,
     /// By the orchestrator's monotonic clock. It fills this in itself.
     #[serde(skip)]
     pub asked_at: crate::Time,
 }
 
 impl Observation {
+    pub fn add_shards(&mut self, shards: &[ShardView]) {
+        let members = |shard: &ShardView| {
+            shard.record.active.iter().flat_map(|active| &active.epoch.replicas).map(|it| it.member).collect()
+        };
+        self.shard_bytes = shards.iter().map(|shard| shard.bytes).collect();
+        self.shard_members = shards.iter().map(members).collect();
+    }
+
     /// Sizes, and who is up, aren't all known yet.
     pub fn is_registering(&self) -> bool {
         self.blocked.iter().any(|blockage| blockage.kind == Hindrance::Registering)

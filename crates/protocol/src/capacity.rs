@@ -304,12 +304,21 @@ pub struct Holder {
     pub limit: u64,
 }
 
-/// A member's weight: the smaller of its volume and its part of its disk. Room far beyond `mean_bytes`, what a
-/// member holds on average, counts for nothing, so that requests are spread evenly over disks that are nearly empty.
-pub fn weight(volume_size: u64, part_of_disk: u64, mean_bytes: u64) -> u64 {
-    /// Clients can't fill this much before data has been moved away.
-    const AMPLE_BYTES: u64 = 8 << 30;
-    volume_size.min(part_of_disk).min(AMPLE_BYTES.max(mean_bytes.saturating_mul(10))).max(1)
+/// A member's weight: the smaller of its volume and its part of its disk. Room beyond what is [`ample`] counts for
+/// nothing, since a larger disk seldom comes with a quicker processor.
+pub fn weight(volume_size: u64, part_of_disk: u64, ample: u64) -> u64 {
+    volume_size.min(part_of_disk).min(ample).max(1)
+}
+
+/// The part of a disk that leaves it a third full. `own` is what a member holds on average, and `of_others` what other
+/// clusters hold beside it.
+pub fn ample(own: u64, of_others: u64) -> u64 {
+    /// Clients could fill less than this before data has been moved away.
+    const LEAST_BYTES: u64 = 4 * LOG_RESERVE_BYTES;
+    own.saturating_mul(3)
+        .saturating_add(of_others.saturating_mul(2))
+        .min(own.saturating_mul(10))
+        .max(LEAST_BYTES)
 }
 
 /// The sizes of a cluster's shards.

@@ -124,6 +124,9 @@ pub struct Requests {
     /// The number of an `ebb rebalance`, whose clients are spread when it ends, unless it is cancelled.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub spreads_after: Option<u64>,
+    /// See [`crate::Snapshot::salt`]. Clusters that earlier releases created have none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub salt: Option<u64>,
     /// Stopped, with its volumes kept. It has no pods until its spec is applied again.
     pub deleted: bool,
     /// Rebuilt from volume labels after the store was lost or put back, so the spec may be old and the roster

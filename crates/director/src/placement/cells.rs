@@ -2,7 +2,7 @@
 //!
 //! Empty sites are cut into cells along their [`seniority`]. Nothing records that: cells are read back from the shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::{COPIES, seniority};
 
@@ -10,7 +10,7 @@ use super::Layout;
 use super::catalog::{Set, set_of};
 use crate::scramble;
 
-/// Two sites are in one cell if each has this part of its load in common with the other, or more.
+/// Two sites are close, and so in one cell, if each has this part of its load in common with the other, or more.
 const LEAST_SHARED_PART: i64 = 5;
 /// A zone holds one copy at most, so it can have a third of a cell's quota. This is in percent of that third.
 const MOST_IN_A_ZONE_PERCENT: i64 = 103;
@@ -45,21 +45,24 @@ pub(crate) fn usual_sets(sites: usize, scatter_width: usize) -> usize {
 }
 
 impl Layout<'_> {
-    /// The few shards that a repair or an unfinished move has put elsewhere join no cells.
     pub(super) fn cells(&self) -> Cells {
+        let mut cells = Cells((0..self.sites.len()).collect());
+        self.close_pairs().into_iter().for_each(|(first, second)| cells.join(first, second));
+        cells
+    }
+
+    /// The few shards that a repair or an unfinished move has put elsewhere make no two sites close.
+    pub(super) fn close_pairs(&self) -> BTreeSet<(usize, usize)> {
         let mut shared = BTreeMap::<_, i64>::new();
         for item in &self.items {
             for pair in pairs(item.copyset()).into_iter().filter(|(_, second)| *second != usize::MAX) {
                 *shared.entry(pair).or_default() += item.weight();
             }
         }
-        let mut cells = Cells((0..self.sites.len()).collect());
-        for ((first, second), weight) in shared {
-            if weight * LEAST_SHARED_PART >= self.load(first).max(self.load(second)) {
-                cells.join(first, second);
-            }
-        }
-        cells
+        shared.retain(|(first, second), weight| {
+            *weight * LEAST_SHARED_PART >= self.load(*first).max(self.load(*second))
+        });
+        shared.into_keys().collect()
     }
 
     /// Offers sets to the sites that have nothing, if they can make cells by themselves.

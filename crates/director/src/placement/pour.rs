@@ -6,8 +6,8 @@ use std::cmp::Reverse;
 
 use ebb_protocol::COPIES;
 
-use super::catalog::{Set, set_of};
-use super::cells::{Cells, usual_sets};
+use super::catalog::{Set, only_in, set_of};
+use super::cells::{Cells, pairs, usual_sets};
 use super::input::{Item, Rebalance, Tie};
 use super::{Layout, SLACK_PERCENT};
 
@@ -24,21 +24,26 @@ struct Faults {
 impl Layout<'_> {
     /// Keeps to the last plan where it still holds, so that planning again opens no more sets.
     pub(super) fn resume(&mut self, rebalance: Rebalance) {
-        let mut cells = None;
+        let close = self.close_pairs();
+        let is_close = |set: Set| pairs(set).iter().all(|pair| close.contains(pair));
         for item in 0..self.items.len() {
             let Some(home) = set_of(self.items[item].home.iter().copied()) else { continue };
             if home == self.items[item].copyset() || home.iter().any(|site| !self.sites[*site].takes) {
                 continue;
             }
-            let slots = &self.items[item].slots;
-            let stays = |tie| slots.iter().all(|slot| slot.tie < tie || home.contains(&slot.site));
-            // A shard that was stopped between two cells would be a set by itself.
-            let is_midway = slots.len() == COPIES
-                && !self.items[item].needs_repair
-                && rebalance != Rebalance::Never
-                && !cells.get_or_insert_with(|| self.cells()).are_together(self.items[item].copyset());
-            if stays(Tie::Held) || is_midway && stays(Tie::Pinned) {
-                self.try_put(item, home);
+            let (shard, now) = (&self.items[item], self.items[item].copyset());
+            if shard.vacancies() > 0 {
+                if shard.slots.iter().all(|slot| home.contains(&slot.site)) {
+                    self.try_put(item, home);
+                }
+            } else if rebalance != Rebalance::Never && !shard.needs_repair && is_close(home) && !is_close(now)
+            {
+                // It was stopped between two cells, and would be a set by itself. It goes on or back, whichever is nearer.
+                let behind = Vec::from_iter(only_in(now, home));
+                let back = self.catalog.with(&behind).find(|set| is_close(*set)).filter(|_| behind.len() > 1);
+                if self.try_put(item, back.unwrap_or(home)) {
+                    self.items[item].slots.iter_mut().for_each(|slot| slot.tie = Tie::Pinned);
+                }
             }
             // A growth's moves are forgotten, but not the sets that they were to fill.
             self.catalog.offer(home);

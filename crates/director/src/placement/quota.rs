@@ -1,7 +1,7 @@
 //! How much each site should hold.
 
 use ebb_protocol::COPIES;
-use ebb_protocol::capacity::{Holder, spread, weight};
+use ebb_protocol::capacity::{Holder, ample, spread, weight};
 
 use super::Layout;
 use super::input::Site;
@@ -21,12 +21,16 @@ impl Layout<'_> {
             let (count, bytes) = &mut takers[self.disk_of[site]];
             (*count, *bytes) = (*count + 1, *bytes + self.bytes[site]);
         }
-        let mean = total / takers.iter().map(|(count, _)| count).sum::<u64>().max(1);
+        let count = takers.iter().map(|(count, _)| count).sum::<u64>().max(1);
+        let beside = self.disks.iter().zip(&takers).filter(|(_, (count, _))| *count > 0);
+        let of_others: u64 =
+            beside.filter_map(|(disk, (_, own))| Some(disk.as_ref()?.usage.data.saturating_sub(*own))).sum();
+        let ample = ample(total / count, of_others / count);
         let part_of_disk = |site: usize| {
             let (count, bytes) = takers[self.disk_of[site]];
             Some(self.disks[self.disk_of[site]]?.capacity_for(bytes) / count.max(1))
         };
-        let weigh = |site: usize, part| weight(sites[site].volume_size, part, mean);
+        let weigh = |site: usize, part| weight(sites[site].volume_size, part, ample);
         let (mut known, mut known_weight, mut known_load) = (0.0, 0.0, 0.0);
         for site in (0..sites.len()).filter(|site| sites[*site].takes) {
             let Some(part) = part_of_disk(site) else { continue };

@@ -42,6 +42,11 @@ impl<'a> Reassignment<'a> {
         !self.1.are_together(set)
     }
 
+    pub fn changes_zones(&self, from: Set, to: Set) -> bool {
+        let zone = |site: usize| self.0.sites[site].zone;
+        !to.into_iter().all(|site| from.map(zone).contains(&zone(site)))
+    }
+
     /// Returns whether the item was moved.
     pub fn try_move(&mut self, item: usize, to: Set, is_in_need: bool) -> bool {
         let allowed = if is_in_need { ALLOWED_IN_NEED_PERCENT } else { ALLOWED_PERCENT };

@@ -67,9 +67,7 @@ impl Layout<'_> {
             let (weight, gain) = (self.items[item].weight(), self.gain(*from, to, self.items[item].weight()));
             let gives =
                 |site: usize| self.can_give(site, weight, LEAST_LEFT_PERCENT) && !needy.contains(&site);
-            let takes = |site: usize| {
-                needy.contains(&site) && self.excess[site] + weight / 2 <= 0 && self.can_take(site, item)
-            };
+            let takes = |site: usize| self.excess[site] + weight / 2 <= 0 && self.can_take(site, item);
             let worth = || gain + WORTH_OF_A_ZONE * (3 - self.crossings(&self.items[item], to)) as f64;
             if gain > 0.0
                 && worth() > best.0
@@ -94,7 +92,7 @@ impl Layout<'_> {
         }
         thirds.retain(|_, thirds| thirds.len() > 1);
         for &site in needy {
-            loop {
+            while self.is_outside(site, *NEAR_ENOUGH_PERCENT.start()..=i64::MAX) {
                 let options =
                     thirds.iter().map(|(pair, thirds)| (*pair, self.strays(*pair, thirds, site, &sets)));
                 let best = options.filter(|(_, strays)| strays.len() > 1).max_by_key(

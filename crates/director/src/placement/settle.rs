@@ -40,21 +40,29 @@ impl Layout<'_> {
     /// Later sets may have made earlier ones needless.
     fn close_sets(&mut self, most_sets: usize) {
         let mut planned = BTreeMap::<Set, Vec<usize>>::new();
-        self.classes().into_iter().for_each(|class| planned.entry(class.set).or_default().extend(class.items));
-        let mut sets = Vec::from_iter(planned.into_iter().filter(|(set, it)| self.catalog.shards_in(*set) == it.len()));
+        self.classes()
+            .into_iter()
+            .for_each(|class| planned.entry(class.set).or_default().extend(class.items));
+        let mut sets =
+            Vec::from_iter(planned.into_iter().filter(|(set, it)| self.catalog.shards_in(*set) == it.len()));
         sets.sort_by_key(|(_, items)| items.len());
         for (set, _) in sets.into_iter().take(CLOSINGS_TRIED) {
             let mut without = self.clone();
-            let items = Vec::from_iter((0..self.items.len()).filter(|item| self.items[*item].copyset() == set));
+            let items =
+                Vec::from_iter((0..self.items.len()).filter(|item| self.items[*item].copyset() == set));
             let moves = |item: usize| {
                 let (fixed, weight) = (self.items[item].fixed_sites(), self.items[item].weight());
                 let others = without.catalog.with(&fixed).filter(|other| *other != set);
-                let best = others.max_by(|a, b| without.gain(set, *a, weight).total_cmp(&without.gain(set, *b, weight)));
+                let best = others
+                    .max_by(|a, b| without.gain(set, *a, weight).total_cmp(&without.gain(set, *b, weight)));
                 best.is_some_and(|other| without.try_put(item, other))
             };
             if items.into_iter().all(moves) {
                 while without.shift(true) {}
-                let is_worse = |site| without.is_outside(site, NEEDED_PERCENT) && without.excess[site].abs() > self.excess[site].abs();
+                let is_worse = |site| {
+                    without.is_outside(site, NEEDED_PERCENT)
+                        && without.excess[site].abs() > self.excess[site].abs()
+                };
                 if without.catalog.in_use() < self.catalog.in_use() && !(0..self.sites.len()).any(is_worse) {
                     *self = without;
                 }

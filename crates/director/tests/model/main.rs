@@ -21,3 +21,4 @@ mod slow;
 mod soundness;
 mod starvation;
 mod support;
+mod whole_sets;

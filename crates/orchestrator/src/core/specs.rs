@@ -231,6 +231,7 @@ impl Transaction<'_> {
         cluster.predecessors = namesakes.clone().map(|grave| grave.id).collect();
         cluster.state.next_member = namesakes.map(|grave| grave.next_member).fold(MemberId(1), Ord::max);
         cluster.state.founding = Some(ebb_api::Founding::Unseated);
+        cluster.requests.salt = Some(self.objects().salt_for(name));
         let password = self.new_secret();
         let peer_key = rand::distr::Alphanumeric.sample_string(&mut self.core.random, 43);
         let secret = Secret::new(&password, peer_key, &self.core.settings.root_key);

@@ -327,3 +327,89 @@ fn a_restore_may_fill_only_disks_that_no_other_cluster_uses() {
         assert_eq!(outcome.is_ok(), fits, "{gibibytes} GiB: {outcome:?}");
     }
 }
+
+/// Five zones of hosts, and clusters with a member on each. Their sets are in cells of six hosts that follow no order.
+fn fleet_in_cells(names: &[&str], hosts: u32) -> (Fleet, Vec<Vec<MemberId>>) {
+    let mut fleet = Fleet::in_zones(&ZONES, &vec![1000; hosts as usize]);
+    let order =
+        (0..hosts * 5).map(|turn| MemberId(turn % 5 * hosts + (turn / 5 * 7 + turn % 5 * 5) % hosts + 1));
+    let order = Vec::from_iter(order);
+    let sets_of = |cell: &[MemberId]| {
+        [[0, 1, 2], [0, 3, 4], [5, 1, 3], [5, 2, 4]].map(|set| Vec::from(set.map(|it| cell[it])))
+    };
+    let sets = Vec::from_iter(order.chunks(6).flat_map(sets_of));
+    for name in names {
+        fleet.add_cluster(name, hosts, 2);
+        let seen = fleet.story.observed.get_mut(*name).unwrap();
+        (seen.shard_bytes, seen.shard_members) = (vec![GIB; sets.len()], sets.clone());
+    }
+    (fleet, sets)
+}
+
+/// The replicas that the proof reads, for each that moves.
+fn read_for_each_moved(preview: &Preview, sets: &[Vec<MemberId>]) -> f64 {
+    let leaves =
+        |id: &&MemberId| preview.leaving.iter().any(|it| it.member == member_name(&preview.name, **id));
+    let moved = Vec::from_iter(sets.iter().map(|set| set.iter().filter(leaves).count()));
+    (3 * moved.iter().filter(|count| **count > 0).count()) as f64 / moved.iter().sum::<usize>() as f64
+}
+
+#[test]
+fn a_shrink_takes_whole_replica_sets_and_cuts_one_cell_at_most() {
+    for (members, most) in
+        [(84, 1.0), (72, 1.0), (60, 1.0), (54, 1.0), (30, 1.0), (77, 1.25), (50, 1.08), (45, 1.08)]
+    {
+        let (mut fleet, sets) = fleet_in_cells(&["db"], 18);
+        let read = read_for_each_moved(&fleet.scale("db", members).unwrap(), &sets);
+        assert!(read <= most, "{read} in a shrink to {members}");
+    }
+}
+
+#[test]
+fn a_failing_member_leaves_first_and_its_cell_with_it_and_then_cells_without_clients() {
+    let (mut fleet, sets) = fleet_in_cells(&["db"], 18);
+    let (failing, with_clients) = (sets[0][0], [4, 28, 44, 56].map(|set| sets[set][0]));
+    let seen = fleet.story.observed.get_mut("db").unwrap();
+    seen.members[failing.0 as usize - 1].up = false;
+    for host in with_clients.map(|id| seen.members[id.0 as usize - 1].spec.host.clone()) {
+        let status = GatewayStatus { clients: [("db".into(), 1)].into(), ..Default::default() };
+        let ip = fleet.story.objects().hosts[&host].ip;
+        fleet.story.send(Request::GatewayStatus { host, ip, status }).unwrap();
+    }
+    let preview = fleet.scale("db", 54).unwrap();
+    let leaves = |id: MemberId| preview.leaving.iter().any(|it| it.member == member_name("db", id));
+    assert!(leaves(failing) && !with_clients.into_iter().any(leaves));
+    assert_eq!(read_for_each_moved(&preview, &sets), 1.0);
+}
+
+#[test]
+fn a_fleets_shrink_frees_whole_cells_of_hosts() {
+    for retire in [None, Some(Retirement::Auto)] {
+        let (mut fleet, sets) = fleet_in_cells(&["x", "y", "z"], 18);
+        let action = Action::Scale(Resize { members: Some(54), retire, ..Default::default() });
+        let outcome = fleet.story.command(Command::Each { clusters: Selection::All, action }).unwrap();
+        let reads = Vec::from_iter(outcome.clusters.iter().map(|it| read_for_each_moved(it, &sets)));
+        assert_eq!((outcome.freed_hosts.len(), reads), (36, vec![1.0; 3]));
+    }
+}
+
+#[test]
+fn clusters_on_the_same_hosts_number_them_alike_however_full_they_are() {
+    let mut fleet = Fleet::new(&[100, 1000, 1000]);
+    fleet.add_cluster("old", 1, 40);
+    fleet.story.apply("new", ClusterSpec { coordinators: 3, ..ClusterSpec::new(9) }).unwrap();
+    assert_eq!(fleet.hosts_kept("new")[..3], ["a-1", "a-2", "a-3"]);
+}
+
+#[test]
+fn later_clusters_do_not_change_which_coordinators_a_cluster_chooses() {
+    let mut fleet = Fleet::new(&[1000; 3]);
+    let salts = |fleet: &Fleet| ["x", "y"].map(|name| fleet.story.objects().snapshot(name).map(|it| it.salt));
+    fleet.add_cluster("x", 3, 1);
+    let alone = salts(&fleet)[0];
+    fleet.add_cluster("y", 3, 1);
+    let both = salts(&fleet);
+    fleet.add_cluster("z", 3, 1);
+    assert_eq!((alone, salts(&fleet)), (both[0], both));
+    assert_ne!(both[0], both[1]);
+}
