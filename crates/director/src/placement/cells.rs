@@ -2,7 +2,7 @@
 //!
 //! Empty sites are cut into cells along their [`seniority`]. Nothing records that: cells are read back from the shards.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ebb_protocol::{COPIES, seniority};
 
@@ -10,8 +10,8 @@ use super::Layout;
 use super::catalog::{Set, set_of};
 use crate::scramble;
 
-/// Two sites are close, and so in one cell, if each has this part of its load in common with the other, or more.
-const LEAST_SHARED_PART: i64 = 5;
+/// Two sites are in one cell if each has this much of its load in common with the other, or more.
+pub(super) const CLOSE_PERCENT: i64 = 20;
 /// A zone holds one copy at most, so it can have a third of a cell's quota. This is in percent of that third.
 const MOST_IN_A_ZONE_PERCENT: i64 = 103;
 /// For each place in a cell's sets. The search mostly ends far sooner.
@@ -45,30 +45,35 @@ pub(crate) fn usual_sets(sites: usize, scatter_width: usize) -> usize {
 }
 
 impl Layout<'_> {
+    /// The few shards that a repair or an unfinished move has put elsewhere join no cells.
     pub(super) fn cells(&self) -> Cells {
         let mut cells = Cells((0..self.sites.len()).collect());
-        self.close_pairs().into_iter().for_each(|(first, second)| cells.join(first, second));
+        for ((first, second), _) in
+            self.closeness().into_iter().filter(|(_, percent)| *percent >= CLOSE_PERCENT)
+        {
+            cells.join(first, second);
+        }
         cells
     }
 
-    /// The few shards that a repair or an unfinished move has put elsewhere make no two sites close.
-    pub(super) fn close_pairs(&self) -> BTreeSet<(usize, usize)> {
+    /// What two sites have in common, in percent of the larger one's load.
+    pub(super) fn closeness(&self) -> BTreeMap<(usize, usize), i64> {
         let mut shared = BTreeMap::<_, i64>::new();
         for item in &self.items {
             for pair in pairs(item.copyset()).into_iter().filter(|(_, second)| *second != usize::MAX) {
                 *shared.entry(pair).or_default() += item.weight();
             }
         }
-        shared.retain(|(first, second), weight| {
-            *weight * LEAST_SHARED_PART >= self.load(*first).max(self.load(*second))
-        });
-        shared.into_keys().collect()
+        for ((first, second), weight) in &mut shared {
+            *weight = 100 * *weight / self.load(*first).max(self.load(*second)).max(1);
+        }
+        shared
     }
 
-    /// Offers sets to the sites that have nothing, if they can make cells by themselves.
+    /// Offers sets to the sites that have little or nothing, if they can make cells by themselves.
     pub(super) fn found_cells(&mut self, scatter_width: usize) {
         let takers = Vec::from_iter((0..self.sites.len()).filter(|site| self.sites[*site].takes));
-        let empty = takers.iter().filter(|site| self.catalog.with(&[**site]).next().is_none());
+        let empty = takers.iter().filter(|site| self.load(**site) * 4 <= self.quota[**site]);
         let order = seniority::interleave(empty.map(|site| (self.sites[*site].zone, *site)));
         // The fewest sites of which each can have so many peers, and one more of its own zone.
         let least = scatter_width.max(COPIES - 1) + if scatter_width > 2 { 2 } else { 1 };

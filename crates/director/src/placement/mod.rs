@@ -60,7 +60,7 @@ pub(crate) fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Placed {
     for limit in [Limit::Admit, Limit::Move] {
         layout.limit = limit;
         layout.fill(Item::is_lone_repair);
-        if limit == Limit::Admit || layout.items.iter().any(|item| item.vacancies() > 0) {
+        if limit == Limit::Admit {
             layout.pour(goals.scatter_width);
         }
         layout.fill(|_| true);

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use ebb_protocol::COPIES;
 
 use super::catalog::{Set, only_in, set_of};
-use super::cells::{Cells, pairs, usual_sets};
+use super::cells::{CLOSE_PERCENT, Cells, pairs, usual_sets};
 use super::input::{Item, Rebalance, Tie};
 use super::{Layout, SLACK_PERCENT};
 
@@ -24,23 +24,25 @@ struct Faults {
 impl Layout<'_> {
     /// Keeps to the last plan where it still holds, so that planning again opens no more sets.
     pub(super) fn resume(&mut self, rebalance: Rebalance) {
-        let close = self.close_pairs();
-        let is_close = |set: Set| pairs(set).iter().all(|pair| close.contains(pair));
+        let of_pairs = self.closeness();
+        let closeness =
+            |set: Set| pairs(set).map(|pair| of_pairs.get(&pair).copied().unwrap_or(0)).into_iter().min();
         for item in 0..self.items.len() {
-            let Some(home) = set_of(self.items[item].home.iter().copied()) else { continue };
-            if home == self.items[item].copyset() || home.iter().any(|site| !self.sites[*site].takes) {
+            let (shard, now) = (&self.items[item], self.items[item].copyset());
+            let Some(home) = set_of(shard.home.iter().copied()) else { continue };
+            if home == now || home.iter().any(|site| !self.sites[*site].takes) {
                 continue;
             }
-            let (shard, now) = (&self.items[item], self.items[item].copyset());
-            if shard.vacancies() > 0 {
-                if shard.slots.iter().all(|slot| home.contains(&slot.site)) {
-                    self.try_put(item, home);
-                }
-            } else if rebalance != Rebalance::Never && !shard.needs_repair && is_close(home) && !is_close(now)
-            {
-                // It was stopped between two cells, and would be a set by itself. It goes on or back, whichever is nearer.
-                let behind = Vec::from_iter(only_in(now, home));
-                let back = self.catalog.with(&behind).find(|set| is_close(*set)).filter(|_| behind.len() > 1);
+            let behind = Vec::from_iter(only_in(now, home).filter(|site| *site != usize::MAX));
+            let is_midway = shard.vacancies() == 0
+                && behind.len() < COPIES
+                && closeness(home) >= Some(CLOSE_PERCENT).max(closeness(now));
+            if behind.is_empty() {
+                self.try_put(item, home);
+            } else if is_midway && rebalance != Rebalance::Never && !shard.needs_repair {
+                // Left between two cells, it would be a set by itself. It goes on or back, whichever is nearer.
+                let is_origin = |set: &Set| behind.len() > 1 && only_in(*set, home).count() == COPIES;
+                let back = self.catalog.with(&behind).filter(is_origin).max_by_key(|set| closeness(*set));
                 if self.try_put(item, back.unwrap_or(home)) {
                     self.items[item].slots.iter_mut().for_each(|slot| slot.tie = Tie::Pinned);
                 }

@@ -92,7 +92,7 @@ impl Layout<'_> {
         }
         thirds.retain(|_, thirds| thirds.len() > 1);
         for &site in needy {
-            while self.is_outside(site, *NEAR_ENOUGH_PERCENT.start()..=i64::MAX) {
+            loop {
                 let options =
                     thirds.iter().map(|(pair, thirds)| (*pair, self.strays(*pair, thirds, site, &sets)));
                 let best = options.filter(|(_, strays)| strays.len() > 1).max_by_key(
