@@ -4,7 +4,7 @@
 //! than copying, and one that is cut costs its survivors' replicas too. Finding the least cut is NP-hard. This improves
 //! a few likely choices by swapping, which is exact for the cells that placement makes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::{COPIES, MemberId};
 
@@ -13,7 +13,7 @@ use crate::world::{Member, World};
 /// Costs are in thousandths of what the mean member holds. Cutting a cell costs 1,000 or more.
 const MEAN_LOAD: i64 = 1000;
 /// Choices that are grown from nothing, each from other first leavers.
-const GROWN_STARTS: u64 = 8;
+const GROWN_STARTS: u64 = 16;
 const MOST_SWAPS: usize = 60;
 
 /// What speaks for a member staying, or for a host, apart from its replica sets.
@@ -70,8 +70,11 @@ pub fn choose(nodes: &[Node], shards: impl IntoIterator<Item = (Vec<usize>, u64)
     let mut best = given.clone();
     let by_merit = given.regrown(|choice, node| choice.change(node) - choice.change_of_cut(node));
     let least_cost = by_merit.cost - by_merit.cut;
+    let near_clients = given.near(given.near(nodes.iter().map(|node| node.merits.has_clients).collect()));
+    // A cell that is begun will be finished, so it had better have no clients.
+    let bias = |seed, node: usize| jitter(seed, node) + 300 * i64::from(near_clients[node]);
     let grown =
-        (1..=GROWN_STARTS).map(|seed| given.regrown(|choice, node| choice.change(node) + jitter(seed, node)));
+        (1..=GROWN_STARTS).map(|seed| given.regrown(|choice, node| choice.change(node) + bias(seed, node)));
     for start in [by_merit].into_iter().chain(grown).chain([given.clone()]) {
         if best.cost <= least_cost {
             break;
@@ -85,7 +88,7 @@ pub fn choose(nodes: &[Node], shards: impl IntoIterator<Item = (Vec<usize>, u64)
 /// Enough to vary where a choice begins, and too little to keep it from finishing a cell.
 fn jitter(seed: u64, node: usize) -> i64 {
     let draw = crate::coordinators::rank(MemberId(node as u32), seed);
-    ((draw ^ draw >> 29).wrapping_mul(draw | 1) >> 32) as i64 % (seed as i64 * 30 - 29)
+    ((draw ^ draw >> 29).wrapping_mul(draw | 1) >> 32) as i64 % (seed as i64 * 15 - 14)
 }
 
 #[derive(Clone)]
@@ -130,6 +133,13 @@ impl<'a> Choice<'a> {
         };
         (0..nodes.len()).filter(|node| nodes[*node].leaves).for_each(|node| choice.toggle(node));
         choice
+    }
+
+    /// These nodes, and those that share a set with one.
+    fn near(&self, nodes: Vec<bool>) -> Vec<bool> {
+        let theirs = self.sets_of.iter().zip(&nodes).filter(|(_, is_among)| **is_among);
+        let sets = BTreeSet::from_iter(theirs.flat_map(|(sets, _)| sets).map(|(set, _)| *set));
+        self.sets_of.iter().map(|own| own.iter().any(|(set, _)| sets.contains(set))).collect()
     }
 
     fn step(&self, node: usize) -> i64 {
