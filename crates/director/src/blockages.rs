@@ -141,6 +141,7 @@ impl Observer<'_> {
         blocked.extend(self.blocked_shards());
         blocked.extend(self.blocked_drain());
         blocked.extend(self.blocked_copies());
+        blocked.extend(self.blocked_proofs());
         blocked.extend(self.view.health.blockages(self.view.roster));
         blocked
     }
@@ -156,6 +157,16 @@ impl Observer<'_> {
         let text =
             "no failover or repair can begin, as the coordinators are slow to save it; check their disks";
         Some(Blockage { shards, members: members.collect(), ..blockage(Hindrance::Unresponsive, text) })
+    }
+
+    fn blocked_proofs(&self) -> Option<Blockage> {
+        let view = self.view;
+        view.roster.members.values().find(|member| member.is_leaving())?;
+        let waits =
+            |it: Situation| it.compares_sources() && it.is_fully_replicated() && it.has_uncompared_twins();
+        let shards = Vec::from_iter(view.map.copied_shards().filter(|shard| waits(view.situation(*shard))));
+        let text = "two replicas have their rows from one, so all three are being compared";
+        (!shards.is_empty()).then(|| Blockage { shards, ..blockage(Hindrance::Comparing, text) })
     }
 
     fn blocked_leases(&self) -> Option<Blockage> {

@@ -128,6 +128,8 @@ pub(crate) enum Step {
         places: Vec<(Clients, Option<Place>)>,
         newest: Option<MemberId>,
     },
+    /// These copies' sources have agreed with an independent replica. From format 3.
+    SourcesAgree(ShardId, Vec<CopyOrder>),
 }
 
 /// A shard that goes on without witnesses.

@@ -1,44 +1,82 @@
-//! Has each shard's replicas compared in turn: one shard on a member at a time. A round waits while data is being copied.
-//! A shard in which one replica's rows were doubled waits for no round.
+//! Orders comparisons. A round takes each shard in turn, one on a member at a time, and waits while data is being copied.
+//! Those that a move or a proof waits for go first, several on a member at once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ebb_protocol::control::Order;
-use ebb_protocol::{ShardId, Time};
+use ebb_protocol::copy::CopyStage;
+use ebb_protocol::{MemberId, ShardId, Time};
 
 use crate::Action;
+use crate::copies::Transfers;
 use crate::facts::View;
+use crate::situation::Situation;
 
 const REPEAT_AFTER: Duration = Duration::from_secs(2);
+/// Each takes a core, and about this many fill a quick disk.
+const AWAITED_ON_A_MEMBER: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Need {
+    /// A running copy's source, and the replica that can confirm its rows.
+    Pair([MemberId; 2]),
+    /// One replica's rows have been doubled.
+    Twins,
+    Round,
+}
 
 #[derive(Default)]
 pub(crate) struct Comparer {
     /// When each of those under way was last ordered.
-    ordered: BTreeMap<ShardId, Time>,
+    ordered: BTreeMap<ShardId, (Need, Time)>,
 }
 
 impl Comparer {
-    pub fn review(&mut self, view: View, actions: &mut Vec<Action>) {
+    pub fn review(&mut self, view: View, transfers: &Transfers, actions: &mut Vec<Action>) {
         let (state, before) = (&view.map.comparisons, std::mem::take(&mut self.ordered));
-        let is_round = state.is_under_way() && view.map.records().all(|record| record.copies.is_empty());
-        let is_due = |shard: &ShardId| {
-            is_round && !state.compared.contains(shard) || view.situation(*shard).has_uncompared_twins()
+        let is_copying = |situation: Situation| {
+            let is_at_work = |copy: &_| transfers.stage(situation, *copy) < CopyStage::Ready;
+            !situation.is_paused() && situation.record.copies.iter().any(is_at_work)
         };
-        let all = view.map.records().map(|record| record.id).take_while(|_| is_round);
-        let mut busy = BTreeSet::new();
-        for shard in before.keys().copied().chain(view.map.copied_shards()).chain(all).filter(is_due) {
-            let Some(epoch) = view.situation(shard).active() else { continue };
-            let members = || epoch.replicas.iter().map(|replica| replica.member);
-            if members().any(|member| busy.contains(&member)) || !view.situation(shard).is_fully_replicated()
+        let shards = || view.map.records().map(|record| record.id);
+        let is_round = state.is_under_way() && !shards().any(|shard| is_copying(view.situation(shard)));
+        let need_of = |situation: Situation| {
+            let has_begun = |(copy, _): &_| transfers.stage(situation, *copy) >= CopyStage::Shipping;
+            match situation.unconfirmed_copies().find(has_begun) {
+                _ if situation.has_uncompared_twins() => Some(Need::Twins),
+                Some((copy, partner)) => Some(Need::Pair([copy.from, partner])),
+                None => (is_round && !state.compared.contains(&situation.record.id)).then_some(Need::Round),
+            }
+        };
+        let mut busy = BTreeMap::<MemberId, usize>::new();
+        for shard in
+            before.keys().copied().chain(view.map.copied_shards()).chain(shards().take_while(|_| is_round))
+        {
+            let situation = view.situation(shard);
+            let (Some(epoch), Some(need)) = (situation.active(), need_of(situation)) else { continue };
+            let (members, most) = match need {
+                Need::Pair(pair) => (pair.to_vec(), AWAITED_ON_A_MEMBER),
+                Need::Twins => (situation.full_replicas().collect(), AWAITED_ON_A_MEMBER),
+                Need::Round => (situation.full_replicas().collect(), 1),
+            };
+            let is_busy = |member| busy.get(member).is_some_and(|count| *count >= most);
+            if self.ordered.contains_key(&shard)
+                || members.iter().any(is_busy)
+                || !situation.is_fully_replicated()
             {
                 continue;
             }
-            busy.extend(members());
-            let ordered = before.get(&shard).copied().filter(|at| view.now < *at + REPEAT_AFTER);
-            self.ordered.insert(shard, ordered.unwrap_or(view.now));
+            members.into_iter().for_each(|member| *busy.entry(member).or_default() += 1);
+            let ordered =
+                before.get(&shard).filter(|(old, at)| *old == need && view.now < *at + REPEAT_AFTER);
+            self.ordered.insert(shard, ordered.copied().unwrap_or((need, view.now)));
             if let Some(session) = view.roster.session(epoch.primary).filter(|_| ordered.is_none()) {
-                let order = Order::Compare { shard, epoch: epoch.number, round: state.begun };
+                let (epoch, round) = (epoch.number, state.begun);
+                let order = match need {
+                    Need::Pair(pair) => Order::ComparePair { shard, epoch, round, pair },
+                    Need::Twins | Need::Round => Order::Compare { shard, epoch, round },
+                };
                 actions.push(Action::Send { session: session.id, order });
             }
         }

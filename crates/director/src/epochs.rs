@@ -261,7 +261,7 @@ impl Situation<'_> {
             return Some(if self.has_files(member) { Claim::Current } else { Claim::StandIn });
         }
         if has_caught_up {
-            return (!self.waits_for_other_copies() && !self.is_disputed()).then_some(Claim::Current);
+            return (!self.is_on_hold(member) && !self.is_disputed()).then_some(Claim::Current);
         }
         // Only odd replicas could teach it as a learner.
         if self.is_returning(member) && self.live_copies() > 0 && self.senders().next().is_none() {
@@ -281,10 +281,11 @@ impl Situation<'_> {
     }
 
     /// One epoch change can take in several learners, and must not remove a running copy's source.
-    fn waits_for_other_copies(&self) -> bool {
+    fn is_on_hold(&self, learner: MemberId) -> bool {
         self.is_fully_replicated()
             && self.replicas().iter().all(|replica| !self.has_stalled(replica.member))
-            && self.record.copies.iter().any(|copy| self.is_running(copy))
+            && (self.record.copies.iter().any(|copy| self.is_running(copy))
+                || self.may_double_wrong_rows(learner))
     }
 
     pub fn best_primary(&self) -> Option<MemberId> {
@@ -304,7 +305,7 @@ impl Situation<'_> {
     fn best_holder(&self) -> Option<MemberId> {
         let is_candidate = |member: &MemberId| {
             let learner_on_hold = self.replica(*member).is_none()
-                && (self.waits_for_other_copies() || self.is_disputed() && self.live_copies() > 0);
+                && (self.is_on_hold(*member) || self.is_disputed() && self.live_copies() > 0);
             self.has_tree(*member) && !learner_on_hold
         };
         // Its own proposal counts among the shards that it leads, so two equals would otherwise take turns.

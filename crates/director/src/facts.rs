@@ -140,7 +140,18 @@ impl<'a> View<'a> {
         let (Self { now, map, roster, health, .. }, known) = (self, self.known(shard));
         let shard = map.shard(shard);
         let decision = shard.record.proposed.as_ref().and_then(Proposal::decision);
-        Situation { now, map, record: &shard.record, home: &shard.home, decision, known, roster, health }
+        let features = &self.settings.features;
+        Situation {
+            now,
+            map,
+            record: &shard.record,
+            home: &shard.home,
+            decision,
+            known,
+            roster,
+            health,
+            features,
+        }
     }
 
     /// The size of the shards that the member is a full replica of, or is expected back for.

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ebb_protocol::admin::Standing;
+use ebb_protocol::format::Features;
 use ebb_protocol::map::{Epoch, Proposal, Replica, ShardRecord};
 use ebb_protocol::recovery::Decision;
 use ebb_protocol::{COPIES, MemberId, Time};
@@ -23,6 +24,7 @@ pub(crate) struct Situation<'a> {
     pub known: &'a Knowledge,
     pub roster: &'a Roster,
     pub health: &'a Health,
+    pub features: &'a Features,
 }
 
 impl<'a> Situation<'a> {

@@ -1,10 +1,13 @@
 //! Which replicas' rows may be passed on. Checksums don't show rows that bad memory has changed, and replicas are compared
-//! only now and then. So a move keeps each replica's own rows, and one that is known to differ gives its rows to nobody.
-//! Where one replica's rows had to be doubled, the shard is compared before it gives up any others. Where nothing shows which
-//! rows are right, it stays as it is until a person chooses.
+//! only now and then. So a move either keeps each replica's own rows, or has its source compared before the replica that it
+//! replaces may go. One that is known to differ gives its rows to nobody. Where one replica's rows had to be doubled
+//! unchecked, the shard is compared before it gives up any others. Where nothing shows which rows are right, it stays as it is
+//! until a person chooses.
 
 use std::collections::BTreeSet;
 
+use ebb_protocol::format::Feature;
+use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId};
 
 use crate::situation::Situation;
@@ -85,6 +88,10 @@ impl Situation<'_> {
 
     /// The replica whose place `to` takes in a planned move, if it is fit to send.
     pub fn replaced_by(&self, to: MemberId) -> Option<MemberId> {
+        self.predecessor(to).filter(|&it| !(self.is_odd(it) || self.is_sidelined(it) || self.has_stalled(it)))
+    }
+
+    fn predecessor(&self, to: MemberId) -> Option<MemberId> {
         if self.live_copies() < COPIES {
             return None;
         }
@@ -104,7 +111,47 @@ impl Situation<'_> {
                 false
             });
         }
-        replaced.filter(|&it| !(self.is_odd(it) || self.is_sidelined(it) || self.has_stalled(it)))
+        replaced
+    }
+
+    /// Whether a planned move may copy from any sender, at the price of a comparison beside the copy.
+    pub fn compares_sources(&self) -> bool {
+        self.features.has(Feature::ComparedSources)
+    }
+
+    /// The running copies whose rows count only as their sources' do.
+    pub fn copies_of_sources(&self) -> impl Iterator<Item = CopyOrder> {
+        let origin = |member| self.map.origin(self.record.id, member);
+        self.record.copies.iter().copied().filter(move |copy| origin(copy.to) == origin(copy.from))
+    }
+
+    /// The copies of a planned move that would double a replica's rows, each with the replica that can confirm those.
+    pub fn unconfirmed_copies(&self) -> impl Iterator<Item = (CopyOrder, MemberId)> {
+        let origin = |member| self.map.origin(self.record.id, member);
+        let confirmer = move |copy: CopyOrder| {
+            let can_compare =
+                self.compares_sources() && self.is_fully_replicated() && !self.has_odd_holders();
+            if !can_compare || !self.is_full_replica(copy.from) || self.is_full_replica(copy.to) {
+                return None;
+            }
+            let replaced = self.predecessor(copy.to).filter(|it| *it != copy.from)?;
+            let independent = self.full_replicas().filter(|it| origin(*it) != origin(copy.from));
+            // The replaced one was passed over for a reason, and one that stays must be read for the proof anyway.
+            let partner =
+                independent.min_by_key(|&it| (self.is_sidelined(it), it == replaced, self.is_leaving(it)));
+            Some((copy, partner?))
+        };
+        self.copies_of_sources().filter_map(confirmer)
+    }
+
+    /// Whether taking in this learner could put a second copy of wrong rows in the place of right ones, or end the
+    /// comparison that is to show that. Clients don't wait for one behind a slow replica.
+    pub fn may_double_wrong_rows(&self, learner: MemberId) -> bool {
+        let is_quick = self.full_replicas().all(|it| !self.is_sidelined(it));
+        self.unconfirmed_copies().next().is_some() && is_quick
+            || self.is_odd(learner)
+                && self.copies_of_sources().any(|copy| copy.to == learner && self.is_odd(copy.from))
+                && self.full_replicas().any(|it| !self.home.contains(&it) && !self.is_odd(it))
     }
 
     /// Whether another replica or learner has its rows from the same origin.

@@ -20,11 +20,11 @@ const FORGET: &str = "`ebb forget ";
 const CRASH_LOOP: u32 = 3;
 const LONG_SILENCE: Duration = Duration::from_secs(10);
 
-/// What the coordinators say is held up. A pause is left to [`pause`].
+/// What the coordinators say is held up. A pause is left to [`pause`], and a comparison to the wait for a proof.
 pub fn reported<'a>(world: &'a World) -> impl Iterator<Item = Wait> + 'a {
     world
         .blockages()
-        .filter(|blockage| blockage.kind != Hindrance::Paused)
+        .filter(|blockage| !matches!(blockage.kind, Hindrance::Paused | Hindrance::Comparing))
         .map(|blockage| explain(world, blockage))
 }
 

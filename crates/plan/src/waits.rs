@@ -94,7 +94,13 @@ fn removals(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wait> {
     };
     let left = bytes(seen.bytes_left);
     let short = seen.shards.total.saturating_sub(seen.shards.fully_replicated);
+    let comparing = world.blockages().filter(|it| it.kind == ebb_protocol::admin::Hindrance::Comparing);
+    let comparing: usize = comparing.map(|it| it.shards.len()).sum();
     let proof = Wait::about(world, at(&[Stage::Drained, Stage::Verified]), |names| match short {
+        0 if comparing > 0 => format!(
+            "a fresh proof that the data of {names} is safe elsewhere, once the replicas of {} have been compared",
+            count(comparing, "shard")
+        ),
         0 if seen.read_back.bytes > 0 => format!(
             "a fresh proof that the data of {names} is safe elsewhere, with {} still to read back",
             bytes(seen.read_back.bytes)

@@ -315,6 +315,8 @@ pub enum Hindrance {
     SlowLink,
     /// Replicas differ, and only [`Change::Overrule`] lets any be copied. From format 2.
     Disputed,
+    /// No proof passes until these shards' replicas have been compared. From format 3.
+    Comparing,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

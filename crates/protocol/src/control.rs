@@ -204,6 +204,8 @@ pub enum ShardNews {
     Unreadable,
     /// With the replicas that agree with no other.
     Compared { round: i64, odd: BTreeSet<MemberId> },
+    /// From format 3. These two have the same rows.
+    PairAgrees([MemberId; 2]),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -264,6 +266,14 @@ pub enum Order {
     },
     /// From format 3, for the member to pass on to gateways. The first of a session is complete.
     Clients(crate::clients::TableChanges),
+    /// From format 3. As [`Self::Compare`], but only two replicas are read, unless they differ. If they don't, the answer is
+    /// [`ShardNews::PairAgrees`].
+    ComparePair {
+        shard: ShardId,
+        epoch: EpochNumber,
+        round: i64,
+        pair: [MemberId; 2],
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -36,6 +36,9 @@ pub enum Feature {
     /// A gateway tells another which keys its closed connections were watching.
     LeftKeys,
 
+    /// A copy's source is compared with one other replica while the copy runs.
+    ComparedSources,
+
     /// A spec has `headroom: none`.
     WaivedHeadroom,
 

@@ -69,6 +69,7 @@ fn explains(blockage: &Blockage, seen: &Observation, record: &ShardRecord) -> bo
         | Hindrance::Full
         | Hindrance::SlowMember
         | Hindrance::SlowLink
+        | Hindrance::Comparing
         | Hindrance::InDoubt => false,
         // Another member is to take the copy. If there is none, that is the cause.
         Hindrance::SlowCopies => false,

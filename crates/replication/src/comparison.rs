@@ -1,4 +1,6 @@
 //! A primary's part in a comparison: it logs a marker, and collects each replica's digest of its rows there.
+//!
+//! It may be asked to compare only a pair. If those differ, it compares all, to find which is right.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +15,8 @@ use crate::message::Ask;
 use crate::timing;
 
 pub(crate) struct Comparison {
-    pub round: i64,
+    round: i64,
+    pair: Option<[MemberId; 2]>,
     marker: Marker,
     digests: BTreeMap<MemberId, Digest>,
     started: Time,
@@ -25,13 +28,30 @@ impl Comparison {
     pub fn begin<S: Store, R>(
         local: &mut Local<S, R>,
         (term, replicas): (Term, &[Replica]),
-        round: i64,
+        (round, pair): (i64, Option<[MemberId; 2]>),
         marker: Marker,
     ) -> Self {
-        let digests = replicas.iter().map(|replica| (replica.member, Digest::Pending)).collect();
-        let mut comparison = Self { round, marker, digests, started: local.now, asked: local.now };
+        let members = pair.map_or_else(|| replicas.iter().map(|it| it.member).collect(), Vec::from);
+        let digests = members.into_iter().map(|member| (member, Digest::Pending)).collect();
+        let mut comparison = Self { round, pair, marker, digests, started: local.now, asked: local.now };
         comparison.ask(local, term);
         comparison
+    }
+
+    /// Whether an order need begin no other.
+    pub fn serves(&self, round: i64, pair: Option<[MemberId; 2]>) -> bool {
+        match (self.pair, pair) {
+            (None, None) => self.round == round,
+            (None, Some(_)) => true,
+            (Some(_), _) => self.pair == pair,
+        }
+    }
+
+    /// Of one that is over: its round, if it was of a pair that differs.
+    pub fn needs_all_replicas(&self) -> Option<i64> {
+        let digests = Vec::from_iter(self.digests.values());
+        let differ = matches!(digests[..], [Digest::Done(one), Digest::Done(other)] if one != other);
+        (self.pair.is_some() && differ).then_some(self.round)
     }
 
     fn ask<S: Store, R>(&mut self, local: &mut Local<S, R>, term: Term) {
@@ -62,7 +82,11 @@ impl Comparison {
             return count(Digest::Missed) > 0;
         }
         let odd = self.digests.iter().filter(|(_, digest)| count(**digest) == 1).map(|(member, _)| *member);
-        local.report(term, ShardNews::Compared { round: self.round, odd: odd.collect() });
+        match self.pair {
+            None => local.report(term, ShardNews::Compared { round: self.round, odd: odd.collect() }),
+            Some(pair) if odd.count() == 0 => local.report(term, ShardNews::PairAgrees(pair)),
+            Some(_) => {}
+        }
         true
     }
 }

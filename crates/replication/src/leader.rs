@@ -401,17 +401,17 @@ impl Leader {
         self.overlay.clock.jump
     }
 
-    pub fn compare<S: Store, R>(&mut self, local: &mut Local<S, R>, round: i64) {
+    pub fn compare<S: Store, R>(&mut self, local: &mut Local<S, R>, round: i64, pair: Option<[MemberId; 2]>) {
         let can_log =
             self.serving_since.is_some() && self.stage == Stage::Active && self.epoch.takes_writes();
-        if can_log && self.comparison.as_ref().is_none_or(|it| it.round != round) {
+        if can_log && self.comparison.as_ref().is_none_or(|it| !it.serves(round, pair)) {
             let marker = Marker {
                 index: self.append(local, Vec::new(), None, &[]),
                 millis: self.overlay.clock.logged_millis(),
                 end_rank: local.store.sharding().ranks(self.term.shard).end,
             };
             self.comparison =
-                Some(Comparison::begin(local, (self.term, &self.epoch.replicas), round, marker));
+                Some(Comparison::begin(local, (self.term, &self.epoch.replicas), (round, pair), marker));
         }
     }
 
@@ -595,7 +595,10 @@ impl Leader {
         self.unsynced_since = self.unsynced_since.map(|since| local.now.min(since + lost));
         self.others.iter_mut().for_each(|other| other.forgive(local.now, lost));
         self.others.iter_mut().for_each(|other| other.tick(local));
-        self.comparison.take_if(|comparison| comparison.tick(local, self.term));
+        let ended = self.comparison.take_if(|comparison| comparison.tick(local, self.term));
+        if let Some(round) = ended.and_then(|it| it.needs_all_replicas()) {
+            self.compare(local, round, None);
+        }
     }
 
     pub fn is_idle(&self) -> bool {

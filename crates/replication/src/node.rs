@@ -365,7 +365,10 @@ impl<S: Store, O: Operation> Node<S, O> {
                 }
             }
             Order::Compare { shard, epoch, round } => {
-                self.shards.touch(shard).compare(&mut self.local, epoch, round)
+                self.shards.touch(shard).compare(&mut self.local, epoch, round, None)
+            }
+            Order::ComparePair { shard, epoch, round, pair } => {
+                self.shards.touch(shard).compare(&mut self.local, epoch, round, Some(pair))
             }
             Order::Salvage { shard, decision, lost } => {
                 self.shards.touch(shard).permit(Salvage::new(decision, lost))

@@ -495,11 +495,17 @@ impl<O: Operation> Shard<O> {
         }
     }
 
-    pub fn compare<S: Store>(&mut self, local: &mut Local<S, O::Reply>, epoch: EpochNumber, round: i64) {
+    pub fn compare<S: Store>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        epoch: EpochNumber,
+        round: i64,
+        pair: Option<[MemberId; 2]>,
+    ) {
         if let Role::Leader(leader) = &mut self.role
             && leader.term.epoch == epoch
         {
-            leader.compare(local, round);
+            leader.compare(local, round, pair);
         }
     }
 

@@ -253,7 +253,7 @@ impl Director {
         self.recorder.review(self.facts.view(map), &mut self.proposer, &mut self.actions);
         let review = self.copies.review(self.facts.view(map), &mut self.actions);
         self.read_backs.review(self.facts.view(map), &self.copies, &mut self.actions);
-        self.comparer.review(self.facts.view(map), &mut self.actions);
+        self.comparer.review(self.facts.view(map), self.copies.transfers(), &mut self.actions);
         if review.barred_have_changed {
             self.planning.note_change();
         }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ebb_protocol::control::{HUNG_DISK, Obstacle, ShardNews};
+use ebb_protocol::copy::CopyStage;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::Epoch;
 use ebb_protocol::{COPIES, EpochNumber, MemberId, ShardId};
@@ -232,7 +233,21 @@ impl Director {
                 if self.facts.view(map).situation(shard).is_settled_by(&odd) {
                     self.end_choices(map, shard, |_| true);
                 }
+                let situation = self.facts.view(map).situation(shard);
+                let wrong = Vec::from_iter(situation.copies_of_sources().filter(|it| odd.contains(&it.from)));
                 self.proposer.push(Step::Compared { round, shard, odd });
+                // So that they share their sources' verdict.
+                wrong.into_iter().for_each(|copy| self.proposer.push(Step::Sourced(shard, copy)));
+            }
+            ShardNews::PairAgrees(pair) if active.is_some() => {
+                let situation = self.facts.view(map).situation(shard);
+                let has_begun = |copy| self.copies.transfers().stage(situation, copy) >= CopyStage::Shipping;
+                let sound =
+                    situation.copies_of_sources().filter(|it| pair.contains(&it.from) && has_begun(*it));
+                let sound = Vec::from_iter(sound);
+                if !sound.is_empty() && map.origin(shard, pair[0]) != map.origin(shard, pair[1]) {
+                    self.proposer.push(Step::SourcesAgree(shard, sound));
+                }
             }
             ShardNews::Proved { nonce } => {
                 active.into_iter().for_each(|epoch| self.proofs.on_proved(shard, epoch, nonce));

@@ -317,6 +317,7 @@ impl ClusterMap {
                 self.given_up_ranks.insert(shard, ranks);
             }
             Step::Compared { round, shard, odd } => self.note_comparison(round, shard, odd, outcome),
+            Step::SourcesAgree(shard, copies) => self.note_sound_sources(shard, &copies, outcome),
             Step::Sourced(shard, order) => self.note_source(shard, order),
             Step::Refilled(shard, member) => {
                 self.drop_odd_bystander(shard, member);

@@ -50,6 +50,19 @@ impl ClusterMap {
         self.comparisons.note_copy(shard, from, to);
     }
 
+    /// Such a copy is an opinion of its own, as it would be after a comparison that it took part in.
+    pub(super) fn note_sound_sources(&mut self, shard: ShardId, copies: &[CopyOrder], outcome: &mut Outcome) {
+        let Some(mut origins) = self.origins.remove(&shard) else { return };
+        let running = self.shard(shard).record.copies.iter().filter(|copy| copies.contains(copy));
+        for copy in running {
+            origins.remove(&copy.to);
+            // The rows may be going back to where they came from.
+            origins.retain(|member, origin| (*member, *origin) != (copy.from, copy.to));
+        }
+        self.origins.extend((!origins.is_empty()).then_some((shard, origins)));
+        outcome.records.insert(shard);
+    }
+
     pub(super) fn note_comparison(
         &mut self,
         round: i64,

@@ -53,6 +53,85 @@ fn a_drain_makes_no_second_copy_of_a_replica_that_nobody_has_compared() {
     }
 }
 
+/// Its copy then comes from another replica.
+fn mute(cluster: &mut Cluster, member: MemberId) {
+    cluster.member(member).slow_to_send = Some(1);
+}
+
+/// Two of the three can't send, so the third is the source of all their successors.
+#[test]
+fn a_set_that_leaves_whole_keeps_its_right_replicas_if_its_only_sender_is_odd() {
+    for (zones, odd) in [&[2; 3][..], &[1; 6]].into_iter().flat_map(|it| (0..3).map(move |odd| (it, odd))) {
+        let (mut cluster, members) = with_odd_replica(zones, odd);
+        members.iter().filter(|it| **it != members[odd]).for_each(|it| mute(&mut cluster, *it));
+        cluster.exclude(&members.iter().copied().collect());
+        for _ in 0..300 {
+            cluster.run_for(seconds(1));
+            assert_eq!(wrong_replicas(&mut cluster), 1, "{zones:?}, {odd}");
+        }
+        assert!(cluster.observe().comparisons.mismatches[&SHARD].contains(&members[odd]));
+        assert!(members.iter().all(|leaver| !is_proved(&mut cluster, *leaver)) && cluster.answers_a_read());
+    }
+}
+
+#[test]
+fn a_copy_of_an_odd_source_takes_no_right_replicas_place_and_a_person_can_end_the_wait() {
+    let mut doubled = 0;
+    for odd in 1..3 {
+        let (mut cluster, members) = with_odd_replica(&[3; 3], odd);
+        [0, 3 - odd].into_iter().for_each(|place| mute(&mut cluster, members[place]));
+        cluster.exclude(&[members[0]].into());
+        for _ in 0..200 {
+            cluster.run_for(seconds(1));
+            assert_eq!(wrong_replicas(&mut cluster), 1, "{odd}");
+        }
+        let named = cluster.observe().comparisons.odd_in(SHARD);
+        assert!(named.contains(&members[odd]) && members.iter().filter(|it| named.contains(it)).count() == 1);
+        doubled += named.len() - 1;
+
+        members.iter().for_each(|member| cluster.member(*member).slow_to_send = None);
+        cluster.exclude(&named.into_iter().chain([members[0]]).collect());
+        cluster.run_for(seconds(120));
+        assert_eq!((wrong_replicas(&mut cluster), compare(&mut cluster).len()), (0, 0));
+        assert!(is_proved(&mut cluster, members[0]));
+    }
+    assert!(doubled > 0);
+}
+
+#[test]
+fn a_copy_from_another_source_needs_no_comparison_once_it_has_joined() {
+    for leaving in 1..=3 {
+        let mut cluster = Cluster::new(&[2; 3], 1, MIB);
+        let members = replicas(&cluster);
+        members[..2].iter().for_each(|member| mute(&mut cluster, *member));
+        cluster.exclude(&members[..leaving].iter().copied().collect());
+        cluster.run_until(|cluster| members[..leaving].iter().all(|it| !replicas(cluster).contains(it)));
+        assert!(cluster.peek().unwrap().blocked.iter().all(|it| it.kind != Hindrance::Comparing));
+    }
+}
+
+#[test]
+fn a_removal_that_waits_for_the_comparison_after_a_repair_says_so() {
+    let mut cluster = Cluster::new(&[2; 3], 1, MIB);
+    let lost = replicas(&cluster)[2];
+    cluster.kill(lost);
+    cluster.exclude(&[lost].into());
+    let compares = |it: &Cluster| it.peek().unwrap().blocked.iter().any(|it| it.kind == Hindrance::Comparing);
+    cluster.run_until(compares);
+    cluster.run_until(|cluster| !compares(cluster));
+    assert!(is_proved(&mut cluster, lost));
+}
+
+#[test]
+fn a_pause_holds_no_round_of_comparisons() {
+    let (mut cluster, members) = with_odd_replica(&[2; 3], 1);
+    cluster.member(members[0]).slow_to_send = Some(MIB / 8);
+    cluster.exclude(&[members[0]].into());
+    cluster.run_until(|cluster| cluster.map.records().any(|record| !record.copies.is_empty()));
+    cluster.set_policy(ebb_protocol::admin::Policy { paused: true, ..Default::default() });
+    assert_eq!(compare(&mut cluster), [members[1]].into());
+}
+
 #[test]
 fn a_repaired_copy_and_its_source_do_not_outvote_the_third() {
     let mut doubled = 0;
