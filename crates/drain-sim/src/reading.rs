@@ -68,12 +68,15 @@ impl Reading {
 
     /// The leader repeats its order meanwhile, and the results of that are dropped.
     pub fn delay_report(world: &mut World<Machines>, primary: MemberId, report: Report) -> Option<Report> {
-        let Report::Shard { shard, epoch, news: ShardNews::Compared { .. } } = report else {
-            return Some(report);
+        let (shard, epoch, pair) = match report {
+            Report::Shard { shard, epoch, news: ShardNews::Compared { .. } } => (shard, epoch, None),
+            Report::Shard { shard, epoch, news: ShardNews::PairAgrees(pair) } => (shard, epoch, Some(pair)),
+            _ => return Some(report),
         };
         let active = active_epoch(&world.map, shard).filter(|it| it.number == epoch)?;
         let bytes = world.process(primary).core.store().usage(shard).bytes as f64;
-        let unread_bytes = active.replicas.iter().map(|replica| (replica.member, bytes)).collect();
+        let members = pair.map_or_else(|| active.replicas.iter().map(|it| it.member).collect(), Vec::from);
+        let unread_bytes = members.into_iter().map(|member| (member, bytes)).collect();
         let comparison = Comparison { epoch, primary, result: report, unread_bytes };
         world.reading.comparisons.entry(shard).or_insert(comparison);
         None

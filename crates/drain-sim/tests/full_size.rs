@@ -42,9 +42,9 @@ fn a_shrink_lasts_until_the_survivors_have_read_their_copies_back() {
 }
 
 #[test]
-fn a_shrink_lasts_until_the_copies_from_other_sources_than_a_slow_leaver_are_compared() {
-    let outcome = small(Job { slow_source: Some(10.0), compare: 1.0, ..Job::default() }).run();
-    assert!(outcome.drain.as_secs_f64() < 37.0, "{outcome}");
-    assert!((outcome.drain + outcome.comparing).as_secs_f64() > 37.0, "{outcome}");
-    assert!(outcome.proof >= outcome.comparing, "{outcome}");
+fn copies_from_other_sources_than_a_slow_leaver_are_compared_within_the_drain() {
+    let job = Job { slow_source: Some(10.0), compare: 1.0, ..Job::default() };
+    // A learner that takes a paused replica's place waits for no comparison.
+    let outcome = small(Job { pause_every: 0, no_deletion: true, ..job }).run();
+    assert!(outcome.drain.as_secs_f64() > 37.0 && outcome.comparing.is_zero(), "{outcome}");
 }
