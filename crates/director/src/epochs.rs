@@ -261,7 +261,9 @@ impl Situation<'_> {
             return Some(if self.has_files(member) { Claim::Current } else { Claim::StandIn });
         }
         if has_caught_up {
-            return (!self.is_on_hold(member) && !self.is_disputed()).then_some(Claim::Current);
+            // It may fill a gap, but must push out no other opinion.
+            let claim = if self.is_unconfirmed(member) { Claim::Returning } else { Claim::Current };
+            return (!self.is_on_hold(member) && !self.is_disputed()).then_some(claim);
         }
         // Only odd replicas could teach it as a learner.
         if self.is_returning(member) && self.live_copies() > 0 && self.senders().next().is_none() {
@@ -331,6 +333,7 @@ impl Situation<'_> {
             (
                 (unfit, !current, self.has_stalled(member), self.doubt(member), holes, Reverse(log)),
                 (
+                    self.is_unconfirmed(member),
                     presence.resting,
                     self.is_sidelined(member),
                     doubts.map(|doubt| doubt && is_failover && !leads_now),

@@ -144,6 +144,21 @@ impl Situation<'_> {
         self.copies_of_sources().filter_map(confirmer)
     }
 
+    /// Whether it is a learner that would double a replica's rows before they have been compared. While a replica is
+    /// missing, no comparison can run, and nothing says whose place it takes.
+    pub fn is_unconfirmed(&self, learner: MemberId) -> bool {
+        if self.is_fully_replicated() {
+            return self.unconfirmed_copies().any(|(copy, _)| copy.to == learner);
+        }
+        let doubles = |copy: CopyOrder| {
+            self.home.contains(&copy.from)
+                || self.record.copies.iter().any(|it| it.from == copy.from && *it != copy)
+        };
+        self.compares_sources()
+            && self.replica(learner).is_none()
+            && self.copies_of_sources().any(|copy| copy.to == learner && doubles(copy))
+    }
+
     /// Whether taking in this learner could put a second copy of wrong rows in the place of right ones, or end the
     /// comparison that is to show that. Clients don't wait for one behind a slow replica.
     pub fn may_double_wrong_rows(&self, learner: MemberId) -> bool {

@@ -56,6 +56,8 @@ pub struct Member {
     pub slow_disk: Option<u64>,
     /// The same for the copies out of it.
     pub slow_to_send: Option<u64>,
+    /// It takes no order to compare, as if each comparison took for ever.
+    pub withholds_comparisons: bool,
     /// Shards whose files it can't offer yet, as after a split.
     pub trimming: Vec<ShardId>,
 }
@@ -161,6 +163,7 @@ impl<H: Hardware> World<H> {
                 cut_off: false,
                 slow_disk: None,
                 slow_to_send: None,
+                withholds_comparisons: false,
                 trimming: Vec::new(),
                 spec,
             };
@@ -297,6 +300,8 @@ impl<H: Hardware> World<H> {
         match input {
             Input::Peer(from, boot, message) => process.core.receive(from, boot, message),
             Input::Order(session, _) if process.session != Some(session) => {}
+            Input::Order(_, Some(Order::Compare { .. } | Order::ComparePair { .. }))
+                if member.withholds_comparisons => {}
             Input::Order(_, Some(order)) => {
                 process.told.note(&order);
                 let to_note = if let Order::NoteVersion(version) = order { Some(version) } else { None };

@@ -75,6 +75,21 @@ fn a_set_that_leaves_whole_keeps_its_right_replicas_if_its_only_sender_is_odd() 
 }
 
 #[test]
+fn copies_of_one_replica_take_only_the_place_of_a_replica_that_fails_before_the_comparison() {
+    let (mut cluster, members) = with_odd_replica(&[2; 3], 0);
+    members[1..].iter().for_each(|member| mute(&mut cluster, *member));
+    cluster.ids().into_iter().for_each(|member| cluster.member(member).withholds_comparisons = true);
+    cluster.exclude(&members.iter().copied().collect());
+    cluster.run_for(seconds(200));
+    assert!(cluster.map.records().all(|it| it.copies.iter().filter(|it| it.from == members[0]).count() == 3));
+    cluster.kill(members[1]);
+    for _ in 0..60 {
+        cluster.run_for(seconds(1));
+        assert!(replicas(&cluster).contains(&members[2]));
+    }
+}
+
+#[test]
 fn a_copy_of_an_odd_source_takes_no_right_replicas_place_and_a_person_can_end_the_wait() {
     let mut doubled = 0;
     for odd in 1..3 {

@@ -213,23 +213,25 @@ impl Import {
         Ok(hasher)
     }
 
-    /// Says of each part whether it is sound, until `stop` is set.
+    /// Gives each part that is sound a pass, until `stop` is set.
     fn check(
         &self,
         parts: mpsc::Receiver<Unchecked>,
         stop: &AtomicBool,
         is_paced: bool,
-    ) -> Vec<(u128, bool)> {
-        let is_sound = |part: Unchecked| {
+    ) -> Vec<(u128, Option<Pass>)> {
+        let read = |part: Unchecked| {
+            let pass = Pass::since(super::read_back::now());
             let retire = |_: &io::Error| {
                 self.table_cache.volume.retire_bad_sectors(&self.partial.path(part.checksum()));
             };
             self.hash_stored(part, is_paced)
                 .inspect_err(retire)
                 .is_ok_and(|hasher| hasher.digest128() == part.checksum())
+                .then_some(pass)
         };
         let parts = parts.into_iter().take_while(|_| !stop.load(Relaxed));
-        parts.map(|part| (part.checksum(), is_sound(part))).collect()
+        parts.map(|part| (part.checksum(), read(part))).collect()
     }
 
     fn assemble(&self, offer: Offer, newest: TableWriter, parts: &Parts) -> io::Result<DiskCopy> {
@@ -319,7 +321,6 @@ impl Attempt<'_> {
         unchecked: mpsc::Receiver<Unchecked>,
     ) -> Result<TableWriter> {
         let (import, stop, is_paced) = (self.import, &AtomicBool::new(false), self.is_paced());
-        let pass = Pass::since(super::read_back::now());
         std::thread::scope(move |scope| {
             let checker = std::thread::Builder::new().name("ebb-read-back".into());
             let checker =
@@ -332,8 +333,8 @@ impl Attempt<'_> {
             stop.store(received.is_err(), Relaxed);
             drop(self.to_check);
             let mut checked = Ok(());
-            for (checksum, is_sound) in checker.join().expect("a check doesn't panic") {
-                if is_sound {
+            for (checksum, pass) in checker.join().expect("a check doesn't panic") {
+                if let Some(pass) = pass {
                     self.parts.sound.insert(checksum, pass);
                 } else {
                     import.partial.discard(self.parts, checksum);

@@ -72,6 +72,31 @@ fn a_table_that_is_flushed_or_copied_after_the_exclusion_needs_no_second_reading
     assert_eq!([source, target].map(|it| it.store.bytes_to_read_back()), [0, 0]);
 }
 
+/// Holds a copy at its start.
+struct Held(std::sync::mpsc::SyncSender<()>);
+
+impl ebb_storage::Admission for Held {
+    fn admit(&mut self, most: usize) -> std::io::Result<usize> {
+        (0..2).for_each(|_| _ = self.0.send(()));
+        Ok(most)
+    }
+}
+
+#[test]
+fn a_copy_that_began_just_before_the_news_of_the_exclusion_needs_no_second_reading() {
+    let (home, target_home) = (Home::new(), Home::new());
+    let (mut source, mut target) = (open(&home), open(&target_home));
+    write_table(&home, &mut source, SHARD);
+    let (export, import) = (source.store.export(SHARD, 0).unwrap(), target.store.import(SHARD));
+    let (held, turns) = std::sync::mpsc::sync_channel(0);
+    let copy = std::thread::spawn(move || crate::support::transfer(export, import, Held(held)).1.unwrap());
+    turns.recv().unwrap();
+    exclude(&mut target);
+    drop(turns);
+    target.store.install(SHARD, copy.join().unwrap());
+    assert_eq!(target.store.bytes_to_read_back(), 0);
+}
+
 #[test]
 fn a_copy_that_was_read_before_the_exclusion_is_read_again() {
     let (home, target_home) = (Home::new(), Home::new());
