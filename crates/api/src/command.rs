@@ -133,6 +133,11 @@ pub enum Command {
         command: Box<Command>,
         terms: Terms,
     },
+    /// `None` removes a label.
+    Label {
+        hosts: Vec<String>,
+        labels: BTreeMap<String, Option<String>>,
+    },
 }
 
 /// How a command is meant.

@@ -45,7 +45,10 @@ pub use identity::{AuthorityRecord, IDENTITY_PATH, IdentityCall, Issued};
 pub use judgement::{Harm, Safety, State};
 pub use local_gateway::{LocalGatewayAnswer, LocalGatewayCall, LocalGatewayReport, Permit};
 pub use metrics::{GatewayName, GatewayReport, Measured, OperatorMetrics, Passes};
-pub use names::{OPERATOR_POD, closest, member_name, split_member_name, validate_name};
+pub use names::{
+    MOST_HOST_LABELS, OPERATOR_POD, ZONE_LABEL, closest, member_name, split_member_name, validate_label,
+    validate_name,
+};
 pub use object::*;
 pub use objects::{Change, Objects, Snapshot};
 pub use query::*;

@@ -8,6 +8,10 @@ use crate::{Error, Result};
 /// The operator's pod. No member can have this name, because theirs end in a number.
 pub const OPERATOR_POD: &str = "ebb-operator";
 
+/// How `kubectl` shows a zone.
+pub const ZONE_LABEL: &str = "topology.kubernetes.io/zone";
+pub const MOST_HOST_LABELS: usize = 32;
+
 const LONGEST: usize = 63;
 
 /// Accepts letters and digits, with `-`, `_` or `.` between them. `what` is "cluster", "host" or "zone".
@@ -22,6 +26,15 @@ pub fn validate_name(what: &str, name: &str) -> Result<()> {
         "{shown:?} is not a valid {what} name: use 1 to {LONGEST} letters and digits, with '-', '_' or '.' \
          only between them"
     )))
+}
+
+/// For a host's label, or a term of a `hostSelector`. A key may have a prefix, as in `example.com/pool`.
+pub fn validate_label(key: &str, value: &str) -> Result<()> {
+    if key == ZONE_LABEL {
+        return Err(Error::invalid(format!("{key:?} is a host's zone, which no label or hostSelector sets")));
+    }
+    key.splitn(2, '/').try_for_each(|part| validate_name("label", part))?;
+    if value.is_empty() { Ok(()) } else { validate_name("label value", value) }
 }
 
 /// The name of a member, of its pod and of its volume.

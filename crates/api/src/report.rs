@@ -410,6 +410,8 @@ pub struct HostRow {
     pub retiring: bool,
     pub maintenance_until: Option<Timestamp>,
     pub cordoned: bool,
+    #[serde(default)]
+    pub labels: BTreeMap<String, String>,
     pub version: Option<String>,
     /// The host's members of all clusters, leavers too.
     pub members: u32,

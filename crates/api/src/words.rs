@@ -16,6 +16,12 @@ pub fn bytes(bytes: u64) -> String {
     bytesize::ByteSize(bytes).display().iec().to_string()
 }
 
+/// `pool=gold,rack=7`, or `none`.
+pub fn labels(labels: &std::collections::BTreeMap<String, String>) -> String {
+    let terms = Vec::from_iter(labels.iter().map(|(key, value)| format!("{key}={value}")));
+    if terms.is_empty() { "none".into() } else { terms.join(",") }
+}
+
 /// To the second.
 pub fn time(at: jiff::Timestamp) -> String {
     format!("{at:.0}")

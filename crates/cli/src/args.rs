@@ -176,6 +176,16 @@ pub enum Change {
         #[command(flatten)]
         mode: DryRun,
     },
+    /// Set or remove hosts' labels; a cluster leaves the hosts that its hostSelector then no longer matches
+    Label {
+        /// Hosts, then KEY=VALUE to set a label, or KEY- to remove one
+        #[arg(required = true, num_args = 2.., value_name = "HOST|KEY=VALUE|KEY-")]
+        words: Vec<String>,
+        #[command(flatten)]
+        limits: Limits,
+        #[command(flatten)]
+        mode: DryRun,
+    },
     /// Add a new member for each of these, and remove these through the ledger
     Replace {
         name: String,

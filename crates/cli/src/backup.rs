@@ -252,6 +252,7 @@ fn fitted(old: ClusterSpec, members: Option<u32>, zones: u32, bytes: u64) -> Clu
         members,
         volume_size: Size(old.volume_size.0 << u8::from(was_tight)),
         zones: None,
+        host_selector: Default::default(),
         coordinators,
         coordinator_zones: (spread < coordinators).then_some(spread),
         shards: None,

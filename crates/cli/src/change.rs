@@ -1,5 +1,6 @@
 //! Commands that ask the orchestrator for a change. It alone judges them, so `kubectl` meets the same refusals.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{IsTerminal, Read, stderr, stdin};
 use std::path::Path;
@@ -69,6 +70,7 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
         Change::Undo { clusters, change, limits, pace, mode, .. } => {
             (limited(pace.of(each(clusters, Action::Undo { change })), limits), mode)
         }
+        Change::Label { words, limits, mode } => (limited(labelling(words)?, limits), mode),
         Change::Cancel { clusters, mode } => (each(clusters, Action::Cancel), mode),
         Change::Pause(clusters) => (each(clusters, Action::Pause), FOR_REAL),
         Change::Resume(clusters) => (each(clusters, Action::Resume), FOR_REAL),
@@ -115,6 +117,25 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
         confirm(&client.command(command.clone(), true).await?)?;
     }
     show(client.command(command, dry_run).await?, format)
+}
+
+/// No host's name has a `=` in it, or ends in `-`.
+fn labelling(words: Vec<String>) -> Result<Command, Error> {
+    let (mut hosts, mut labels) = (Vec::new(), BTreeMap::new());
+    for word in words {
+        match (word.split_once('='), word.strip_suffix('-')) {
+            (Some((key, value)), _) => drop(labels.insert(key.to_owned(), Some(value.to_owned()))),
+            (None, Some(key)) => drop(labels.insert(key.to_owned(), None)),
+            (None, None) => hosts.push(word),
+        }
+    }
+    if labels.is_empty() {
+        return Err(Error::invalid(format!(
+            "none of {} is a label; write KEY=VALUE, or KEY- to remove one",
+            hosts.join(", ")
+        )));
+    }
+    Ok(Command::Label { hosts, labels })
 }
 
 /// Shows the plan and asks, if it takes over half of a cluster's members away.

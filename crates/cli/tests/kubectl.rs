@@ -247,6 +247,30 @@ fn a_spec_sets_a_hold_and_an_annotation_undoes_a_change() {
 }
 
 #[test]
+fn a_cluster_follows_the_labels_of_its_hosts() {
+    let ebb = Ebb::up_with("a=2,b=2,c=2");
+    let kubectl = Kubectl::new(&ebb);
+    let hosts = || Vec::from_iter(ebb.list("get volumes").iter().map(|it| text(&it["host"]).to_owned()));
+    ebb.ok("label a-2 b-2 pool=gold rack=7");
+    kubectl.ok("label node c-2 pool=gold");
+    assert!(ebb.fails(2, "label a-1 pool=a,b").contains("\"a,b\""));
+    kubectl.fails("label node c-2 topology.kubernetes.io/zone=d --overwrite", "a host's zone");
+    kubectl.write_spec("members: 3, coordinators: 3, shards: 4, hostSelector: {pool: gold}");
+    kubectl.ok("apply -f db.yaml");
+    ebb.wait("db");
+    assert_eq!(hosts(), ["a-2", "b-2", "c-2"]);
+
+    kubectl.fails("label node a-2 pool-", "no host with pool=gold");
+    kubectl.ok("label node a-1 pool=gold");
+    ebb.ok("label a-2 pool-");
+    ebb.kill_everything();
+    ebb.ok("up");
+    ebb.wait("db");
+    assert_eq!(hosts(), ["b-2", "c-2", "a-1"]);
+    assert_eq!(kubectl.ok("get nodes -l rack=7,pool=gold -o name").trim(), "node/b-2");
+}
+
+#[test]
 fn the_pods_of_a_lost_host_turn_unknown() {
     let ebb = Ebb::with_three_members(4);
     let kubectl = Kubectl::new(&ebb);

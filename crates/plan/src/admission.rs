@@ -40,6 +40,9 @@ pub fn apply(
     spec.validate()?;
     check_min_members(&snapshot.cluster, spec)?;
     let world = World::new(snapshot, seen, now);
+    if spec.host_selector != world.cluster.spec.host_selector {
+        return on_other_hosts(&world, spec, true, |there| apply(there.snapshot, seen, spec, now));
+    }
     let (old, layout) = (&world.cluster.spec, &world.cluster.layout);
     let zones = match &spec.zones {
         Some(zones) => zones.clone(),
@@ -305,9 +308,19 @@ fn admit_with(
     replace: BTreeSet<MemberId>,
     wording: Wording,
 ) -> Result<Admission> {
+    if spec.host_selector != world.cluster.spec.host_selector {
+        let admit =
+            |there: &World| admit_with(there, headroom, spec.clone(), (zones, scaled_from), replace, wording);
+        return on_other_hosts(world, &spec, headroom == spec.headroom, admit);
+    }
     let shards = crate::shards::admit(world, &spec)?;
     let target = Target { headroom, ..Target::new(&spec, zones, replace.clone()) };
-    if usable_zones(world).is_empty() {
+    if usable_zones(world).is_empty() && !spec.host_selector.is_empty() {
+        let (name, selector) = (world.cluster.name(), ebb_api::words::labels(&spec.host_selector));
+        return Err(Error::refused(format!(
+            "{name}: no host that can take members matches the hostSelector {selector}; `ebb label` sets hosts' labels"
+        )));
+    } else if usable_zones(world).is_empty() {
         return Err(Error::refused(
             "no host can take members; start some with `ebb up` or `ebb agent --join`",
         ));
@@ -328,6 +341,27 @@ fn admit_with(
     after.cluster.requests.adopted = false;
     let (preview, claims) = preview(world, &after);
     Ok(Admission { spec, layout, replace, claims, preview })
+}
+
+/// Judges a new `hostSelector` like a retirement of the hosts that it leaves out, together with the rest of its spec.
+fn on_other_hosts(
+    world: &World,
+    spec: &ClusterSpec,
+    needs_room: bool,
+    admit: impl FnOnce(&World) -> Result<Admission>,
+) -> Result<Admission> {
+    let (mut after, seen, now) = (world.snapshot.clone(), world.observation, world.now);
+    after.cluster.spec.host_selector.clone_from(&spec.host_selector);
+    after.cluster.requests.claims.clear();
+    let admission = admit(&World::new(&after, seen, now))?;
+    (after.cluster.spec, after.cluster.layout) = (admission.spec.clone(), admission.layout.clone());
+    after.cluster.requests.replace.clone_from(&admission.replace);
+    after.cluster.requests.adopted = false;
+    if needs_room && World::new(&after, seen, now).staying().any(|member| member.is_misplaced) {
+        check_room(&after, seen, now)?;
+    }
+    let (preview, claims) = preview(world, &after);
+    Ok(Admission { preview, claims, ..admission })
 }
 
 fn refusal(world: &World, asked: &ClusterSpec, target: &Target, problem: String, wording: Wording) -> Error {

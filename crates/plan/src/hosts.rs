@@ -103,6 +103,7 @@ impl<'a> HostNeeds<'a> {
             retiring: host.retiring,
             maintenance_until: host.maintenance_until,
             cordoned: host.cordoned,
+            labels: host.metadata.labels.clone(),
             version: host.version.clone(),
             members: self.volumes.get(host.metadata.name.as_str()).map_or(0, |volumes| volumes.len() as u32),
             clients: is_heard.then(|| host.gateway.clients()),

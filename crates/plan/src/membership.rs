@@ -54,6 +54,9 @@ impl Cause {
         match self {
             Cause::AlreadyLeaving => "the coordinators had already excluded it".into(),
             Cause::HostForgotten => format!("host {host} is gone for good"),
+            Cause::HostRetiring if member.is_misplaced => {
+                format!("host {host} doesn't match the hostSelector")
+            }
             Cause::HostRetiring => format!("host {host} is retiring"),
             Cause::Replaced => "its replacement was requested".into(),
             Cause::Dead if member.crash_loop.is_some() => {
@@ -441,5 +444,5 @@ pub fn has_clients(world: &World, member: &Member) -> bool {
 
 /// The zone's hosts that may take new members.
 pub fn hosts_in<'a>(world: &World<'a>, zone: &str) -> impl Iterator<Item = &'a Host> {
-    world.snapshot.hosts.values().filter(move |host| host.zone == zone && host.takes_members())
+    world.selected_hosts().filter(move |host| host.zone == zone && host.takes_members())
 }

@@ -134,6 +134,7 @@ pub fn changes(before: &Revision, after: &Revision) -> Vec<String> {
         [
             ("members", spec.members.to_string()),
             ("zones", zones::show(&layout.zones)),
+            ("hostSelector", ebb_api::words::labels(&spec.host_selector)),
             ("coordinators", spec.coordinators.to_string()),
             ("coordinatorZones", spec.required_coordinator_zones().to_string()),
             ("shards", spec.shards.map_or("auto".into(), |count| count.to_string())),
@@ -246,7 +247,7 @@ fn passed_over_hosts(world: &World, plan: &Membership) -> Option<String> {
         );
         hosts.iter().any(|name| is_used(name)) || BTreeSet::from_iter(&hosts).len() < hosts.len()
     };
-    let idle = world.snapshot.hosts.iter().filter(|(name, host)| {
+    let idle = world.selected_hosts().map(|host| (&host.metadata.name, host)).filter(|(name, host)| {
         host.retiring
             && host.ready
             && !host.forgotten

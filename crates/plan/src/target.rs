@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::words::list;
+use ebb_api::words::{labels, list};
 use ebb_api::{ClusterSpec, Headroom, MOST_MEMBERS, Size};
 use ebb_protocol::capacity::Limit;
 use ebb_protocol::{COPIES, MemberId};
@@ -32,7 +32,7 @@ pub fn spread_of(spec: &ClusterSpec) -> Spread {
 
 /// The zones that have a host which is staying. A failed disk doesn't count here, or it would change the layout.
 pub fn usable_zones<'a>(world: &World<'a>) -> BTreeSet<&'a str> {
-    world.snapshot.hosts.values().filter(|host| !host.is_leaving()).map(|host| host.zone.as_str()).collect()
+    world.selected_hosts().filter(|host| !host.is_leaving()).map(|host| host.zone.as_str()).collect()
 }
 
 /// The zones by how many members of other clusters their hosts have, on average.
@@ -105,8 +105,10 @@ impl Target {
         let has_a_host = |zone: &str| usable.contains(zone) || self.stays_in(world, zone);
         let (zone, count) = self.zones.iter().find(|(zone, _)| !has_a_host(zone))?;
         let others = if usable.is_empty() { "none".into() } else { list(usable) };
+        let selector = Some(&world.cluster.spec.host_selector).filter(|it| !it.is_empty());
+        let with = selector.map_or(String::new(), |it| format!(" with {}", labels(it)));
         Some(format!(
-            "zone {zone} is to have {count} of the members, but would have no host that can take them \
+            "zone {zone} is to have {count} of the members, but would have no host{with} that can take them \
              (zones with such hosts: {others})"
         ))
     }

@@ -47,6 +47,8 @@ pub struct Member<'a> {
     pub is_given_up: bool,
     /// Its host is retiring, but a rollout has yet to come to its cluster.
     pub awaits_its_turn: bool,
+    /// Its host doesn't match the spec's `hostSelector`.
+    pub is_misplaced: bool,
     /// How long it has been up without taking the coordinators' log that it was sent. For ever if its disk has failed.
     pub stalled_for: Duration,
     /// How long its process has kept ending, if it still does. The coordinators see it up between the exits.
@@ -95,6 +97,7 @@ impl<'a> World<'a> {
                 crash_loop: pod
                     .filter(has_just_ended)
                     .and_then(|pod| Some(pod.status.crash_loop()?.min(watched?))),
+                is_misplaced: host.is_some_and(|host| !cluster.spec.selects(host)),
                 awaits_its_turn: host.is_some_and(|host| host.retiring && !host.forgotten)
                     && cluster.requests.stays_on.contains(&volume.host),
             };
@@ -107,6 +110,12 @@ impl<'a> World<'a> {
 
     pub fn members(&self) -> impl Iterator<Item = &Member<'a>> {
         self.members.values()
+    }
+
+    /// Those that match the spec's `hostSelector`.
+    pub fn selected_hosts(&self) -> impl Iterator<Item = &'a Host> + use<'a> {
+        let spec = &self.cluster.spec;
+        self.snapshot.hosts.values().filter(|host| spec.selects(host))
     }
 
     pub fn staying(&self) -> impl Iterator<Item = &Member<'a>> {
@@ -268,8 +277,9 @@ impl<'a> Member<'a> {
         self.host.is_some_and(|host| host.ready)
     }
 
+    /// The member must leave its host now.
     pub fn host_is_leaving(&self) -> bool {
-        self.host.is_some_and(Host::is_leaving) && !self.awaits_its_turn
+        (self.host.is_some_and(Host::is_leaving) && !self.awaits_its_turn) || self.is_misplaced
     }
 
     pub fn is_retired(&self) -> bool {

@@ -153,6 +153,7 @@ impl Command {
                 Need::new(Operate, if *undo { "retire --undo" } else { "retire" }).of(hosts.join(", "))
             }
             Command::Maintenance { hosts, .. } => Need::new(Operate, "maintenance").of(hosts.join(", ")),
+            Command::Label { hosts, .. } => Need::new(Operate, "label").of(hosts.join(", ")),
             Command::Cordon { host } => Need::new(Operate, "cordon").of(host),
             Command::DeletePods { pods, .. } => match pods {
                 PodSelection::All => Need::new(Operate, "delete pods").of("all"),
@@ -284,6 +285,7 @@ fn right_to_change(old: &ClusterSpec, new: &ClusterSpec) -> Right {
         // An operator may change the rest.
         members: _,
         zones: _,
+        host_selector: _,
         coordinators: _,
         coordinator_zones: _,
         shards: _,

@@ -128,19 +128,29 @@ pub struct HostRequests {
     pub maintenance_until: Option<Timestamp>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub maintenances: Vec<crate::Maintenance>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: BTreeMap<String, String>,
 }
 
 impl HostRequests {
     pub fn of(host: &Host) -> HostRequests {
         let Host { retiring, cordoned, forgotten, forget_id, maintenance_until, .. } = *host;
-        let maintenances = host.maintenances.clone();
-        HostRequests { retiring, cordoned, forgotten, forget_id, maintenance_until, maintenances }
+        let (maintenances, labels) = (host.maintenances.clone(), host.metadata.labels.clone());
+        HostRequests { retiring, cordoned, forgotten, forget_id, maintenance_until, maintenances, labels }
     }
 
     pub fn applied_to(&self, host: Host) -> Host {
-        let HostRequests { retiring, cordoned, forgotten, forget_id, maintenance_until, maintenances } =
-            self.clone();
-        Host { retiring, cordoned, forgotten, forget_id, maintenance_until, maintenances, ..host }
+        let HostRequests {
+            retiring,
+            cordoned,
+            forgotten,
+            forget_id,
+            maintenance_until,
+            maintenances,
+            labels,
+        } = self.clone();
+        let metadata = Metadata { labels, ..host.metadata };
+        Host { metadata, retiring, cordoned, forgotten, forget_id, maintenance_until, maintenances, ..host }
     }
 }
 

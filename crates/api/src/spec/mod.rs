@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize, de::IgnoredAny as Ignored};
 pub use units::{DrainRate, Period, Size};
 pub use window::Window;
 
-use crate::{Error, Result, validate_name};
+use crate::{Error, MOST_HOST_LABELS, Result, validate_label, validate_name};
 
 pub const API_VERSION: &str = "ebb/v1";
 pub const MOST_MEMBERS: u32 = 10_000;
@@ -80,6 +80,9 @@ pub struct ClusterSpec {
     /// Members in each zone. Sums to `members`; 0 empties a zone. Default: even over the hosts' zones.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zones: Option<BTreeMap<String, u32>>,
+    /// Members run only on hosts that have all of these labels.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty", deserialize_with = "default_if_empty")]
+    pub host_selector: BTreeMap<String, String>,
     /// How many members are also coordinators.
     #[serde(default = "default_coordinators")]
     #[schemars(extend("enum" = [3, 5, 7, 9]))]
@@ -191,7 +194,9 @@ pub struct Config {
     pub cache_size: Size,
 }
 
-fn default_if_empty<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Config, D::Error> {
+fn default_if_empty<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
     Option::deserialize(deserializer).map(Option::unwrap_or_default)
 }
 
@@ -270,6 +275,7 @@ impl ClusterSpec {
         ClusterSpec {
             members,
             zones: None,
+            host_selector: BTreeMap::new(),
             coordinators: default_coordinators(),
             coordinator_zones: None,
             shards: None,
@@ -291,6 +297,10 @@ impl ClusterSpec {
 
     pub fn once_window(&self) -> Period {
         self.once_window.unwrap_or(DEFAULT_ONCE_WINDOW)
+    }
+
+    pub fn selects(&self, host: &crate::Host) -> bool {
+        self.host_selector.iter().all(|(key, value)| host.metadata.labels.get(key) == Some(value))
     }
 
     pub fn limits(&self) -> Limits {
@@ -333,6 +343,15 @@ impl ClusterSpec {
             problem("onceWindow", format!("onceWindow is {}; give at least 1s", self.once_window()))
         } else if let Some((key, message)) = self.backup.as_ref().and_then(|it| it.problem()) {
             problem(key, message)
+        } else if let Some(error) =
+            self.host_selector.iter().find_map(|(key, value)| validate_label(key, value).err())
+        {
+            problem("hostSelector", format!("hostSelector: {error}"))
+        } else if self.host_selector.len() > MOST_HOST_LABELS {
+            problem(
+                "hostSelector",
+                format!("hostSelector has more labels than the {MOST_HOST_LABELS} that a host can"),
+            )
         } else if self.volume_size.0 == 0 {
             problem("volumeSize", "volumeSize is 0; give a member's capacity, such as 256GiB".into())
         } else {

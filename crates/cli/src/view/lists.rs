@@ -22,6 +22,7 @@ pub fn hosts(hosts: &[HostRow]) -> String {
             or_dash(host.clients),
             or_dash(host.disk_bytes.map(bytes)),
             or_dash(host.free_bytes.map(bytes)),
+            or_dash((!host.labels.is_empty()).then(|| ebb_api::words::labels(&host.labels))),
             yes_no(host.safe_to_stop) + &why,
         ]
     });
@@ -37,6 +38,7 @@ pub fn hosts(hosts: &[HostRow]) -> String {
         "CLIENTS",
         "DISK",
         "FREE",
+        "LABELS",
         "SAFE TO STOP",
     ];
     table(header, rows)

@@ -12,6 +12,7 @@ mod headroom;
 mod hosts;
 mod limits;
 mod once_window;
+mod pools;
 mod requests;
 mod rollouts;
 mod sizes;

@@ -41,7 +41,9 @@ pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<Str
         Command::Scale { cluster, .. } | Command::Replace { cluster, .. } | Command::Cancel { cluster } => {
             [cluster.clone()].into()
         }
-        Command::Retire { hosts, .. } | Command::Forget { hosts } => clusters_near(objects, hosts),
+        Command::Retire { hosts, .. } | Command::Forget { hosts } | Command::Label { hosts, .. } => {
+            clusters_near(objects, hosts)
+        }
         Command::Upgrade(UpgradeCommand::Finalize) => objects.clusters.keys().cloned().collect(),
         _ => BTreeSet::new(),
     }
@@ -147,6 +149,7 @@ impl Transaction<'_> {
             Command::Retire { hosts, undo } => self.retire(&hosts, undo, dry_run, asker)?,
             Command::Maintenance { hosts, duration, run } => self.maintain(&hosts, duration, run, asker)?,
             Command::Forget { hosts } => self.forget(&hosts, dry_run, asker)?,
+            Command::Label { hosts, labels } => self.label(&hosts, &labels, asker)?,
             Command::Cordon { host } => {
                 self.notice(None, "Cordoned", format!("host {host}, by {by}"));
                 self.edit_hosts(&[host], |host| host.cordoned = true).map(|()| Outcome::default())?

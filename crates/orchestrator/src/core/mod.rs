@@ -25,6 +25,7 @@ mod history;
 mod identity;
 mod invariants;
 mod keepers;
+mod labels;
 mod maintenance;
 mod observations;
 mod operate;

@@ -103,6 +103,7 @@ impl Transaction<'_> {
             (!spec.headroom.is_default(), Feature::WaivedHeadroom, "`headroom: none`"),
             (spec.window.is_some(), Feature::Planning, "`window`"),
             (spec.max_p99.is_some(), Feature::Planning, "`maxP99`"),
+            (!spec.host_selector.is_empty(), Feature::Planning, "`hostSelector`"),
             (spec.hold.is_some(), Feature::Planning, "`hold`"),
         ];
         let mut used = keys.into_iter().filter(|(is_used, ..)| *is_used);

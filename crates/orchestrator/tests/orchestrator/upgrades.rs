@@ -205,7 +205,7 @@ fn headroom_is_waived_only_after_the_finalize() {
 }
 
 #[test]
-fn limits_and_history_wait_for_the_finalize() {
+fn limits_labels_and_history_wait_for_the_finalize() {
     let mut story = Story::with_cluster();
     story.settings.features = Features::unfinalized();
     story.restart();
@@ -214,6 +214,8 @@ fn limits_and_history_wait_for_the_finalize() {
     let (plain, hold) = (ClusterSpec::new(10), "1h".parse().ok());
     let terms = Terms { limits: Limits { hold, ..Limits::default() }, ..Terms::default() };
     for command in [
+        applying(ClusterSpec { host_selector: [("pool".into(), "gold".into())].into(), ..plain.clone() }),
+        Command::Label { hosts: vec!["a-1".into()], labels: [("pool".into(), None)].into() },
         applying(ClusterSpec { hold, ..plain.clone() }),
         applying(ClusterSpec { window: "any".parse().ok(), ..plain.clone() }),
         applying(ClusterSpec { max_p99: "1s".parse().ok(), ..plain.clone() }),

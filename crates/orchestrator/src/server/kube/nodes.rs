@@ -1,4 +1,4 @@
-//! `cordon`, `uncordon` and `drain`.
+//! `label`, `cordon`, `uncordon` and `drain`.
 //!
 //! A member can't start elsewhere without its data, so an eviction retires the pod's host. It is then answered as if a
 //! disruption budget held it, which makes `kubectl drain` ask again, until that host is safe to stop.
@@ -6,13 +6,15 @@
 //! A drain waits only for the pods that it finds, so a node lists its gateway as one, which stays until the host is safe to
 //! stop.
 
+use std::collections::BTreeMap;
+
 use axum::{
     Extension, Json,
     body::Bytes,
     extract::{Path, Query},
     http::{HeaderMap, StatusCode},
 };
-use ebb_api::{Command, OPERATOR_POD, PodSelection};
+use ebb_api::{Command, Error, OPERATOR_POD, PodSelection};
 use serde_json::{Value, json};
 
 use super::answer::{Answer, not_found, status};
@@ -39,15 +41,33 @@ pub async fn update(
     let mut before = current(&app, Kind::Node, &name)?;
     let mut after = updated(before.clone(), &headers, &body)?;
     let take_flag = |node: &mut Value| node.get_mut("spec")?.as_object_mut()?.remove("unschedulable");
-    take_flag(&mut before);
+    let (was_flagged, labels) = (take_flag(&mut before), take_label_changes(&mut before, &mut after)?);
     let flag = take_flag(&mut after).map_or(Some(false), |flag| flag.as_bool());
     let command = match flag.filter(|_| ["metadata", "spec"].iter().all(|key| before[key] == after[key])) {
+        Some(flag) if !labels.is_empty() && was_flagged == Some(flag.into()) => {
+            Command::Label { hosts: vec![name.clone()], labels }
+        }
+        Some(_) if !labels.is_empty() => {
+            return Err(Error::invalid("change a node's labels and its cordon one at a time").into());
+        }
         Some(true) => Command::Cordon { host: name.clone() },
         Some(false) => Command::Retire { hosts: vec![name.clone()], undo: true },
         None => return read_only(Kind::Node, Path(name)).await,
     };
     options.run(&app, command).await?;
     current(&app, Kind::Node, &name).map(Json)
+}
+
+fn take_label_changes(before: &mut Value, after: &mut Value) -> Answer<BTreeMap<String, Option<String>>> {
+    let take = |node: &mut Value| {
+        let labels =
+            node.get_mut("metadata").and_then(Value::as_object_mut).and_then(|it| it.remove("labels"));
+        serde_json::from_value::<BTreeMap<String, String>>(labels.unwrap_or(json!({})))
+            .map_err(|error| Error::invalid(format!("labels: {error}")))
+    };
+    let (before, after) = (take(before)?, take(after)?);
+    let changed = before.keys().chain(after.keys()).filter(|key| before.get(*key) != after.get(*key));
+    Ok(changed.map(|key| (key.clone(), after.get(key).cloned())).collect())
 }
 
 pub async fn evict(

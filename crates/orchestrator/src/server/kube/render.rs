@@ -1,6 +1,6 @@
 //! Ebb's objects in the shapes that Kubernetes tools expect.
 
-use ebb_api::{Cluster, Host, Metadata, Objects, Pod, Size, Volume};
+use ebb_api::{Cluster, Host, Metadata, Objects, Pod, Size, Volume, ZONE_LABEL};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 
@@ -8,7 +8,6 @@ use crate::feed::Logged;
 use crate::lookup::{in_member_order, is_attended};
 use ebb_api::Change;
 
-const ZONE_LABEL: &str = "topology.kubernetes.io/zone";
 const CLUSTER_LABEL: &str = "ebb/cluster";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
