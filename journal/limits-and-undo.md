@@ -23,6 +23,9 @@ that of a failing disk, lets the other leavers drain too. A hold for each leaver
 
 A cancel first stored "no limits" for its operation. But a shrink that then joined that operation would have escaped the spec's window. Instead, a member that leaves in the operation that made it is never held.
 
+The first run of the runbook's season showed a trap. A cancel has never lifted a retirement, so after `--retire auto --hold 1h` it would have made new members, ended the hold, and destroyed the very leavers
+that `status` said it keeps. Under a hold, a cancel now keeps the cluster on those hosts. It lifts their retirement only once every cluster there has cancelled, since a cluster that is still shrinking would otherwise choose other leavers.
+
 ## History
 
 The history is a row of its own in the store. In the cluster's requests it would survive a lost store, but 50 changes are about 50 kB, which every request would write to every volume's label and send

@@ -88,6 +88,27 @@ pub struct Report {
     pub disk: Option<DiskReport>,
     /// Tombstones whose folders are gone.
     pub removed: Vec<Uid>,
+    /// Every few seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub processors: Option<ProcessorReport>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ProcessorReport {
+    /// How many the host may use.
+    pub count: u32,
+    /// The pods that have run since the last such report.
+    pub pods: Vec<PodUsage>,
+}
+
+/// Only time on a processor counts, and not the wait for one, which on a crowded machine is other programs' doing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PodUsage {
+    pub name: String,
+    /// From 0 to 1: its event loop's share of a processor, or its threads' share of those that it may use, if that is more.
+    pub busy: f64,
+    /// Over all of its threads.
+    pub processors: f64,
 }
 
 /// Ignored if the pod of that name now has another uid.

@@ -127,7 +127,7 @@ pub enum Command {
         user: String,
         change: crate::UserChange,
     },
-    /// Without the checks for likely mistakes: undoing a scale, and maintenance in too many zones.
+    /// Without the checks for likely mistakes: undoing a scale, a shrink that overloads, and maintenance in too many zones.
     Forced(Box<Command>),
     With {
         command: Box<Command>,
@@ -146,6 +146,8 @@ pub enum Command {
 pub struct Terms {
     /// Its spec is the live one, edited. So it holds no old value by mistake, and brings no file up to date.
     pub is_edit: bool,
+    /// Its sender has seen the stored spec, so its file holds no old value by mistake either.
+    pub knows_spec: bool,
     /// For this change, in place of the spec's.
     pub limits: crate::Limits,
 }

@@ -5,6 +5,7 @@
 //! - The operator takes the [`Lease`], plans from a [`Snapshot`], and sends a [`Batch`] of [`Write`]s.
 
 mod access;
+mod advice;
 mod agent_report;
 mod backup;
 mod client;
@@ -31,6 +32,7 @@ mod upgrade;
 pub mod words;
 
 pub use access::*;
+pub use advice::*;
 pub use agent_report::*;
 pub use backup::*;
 pub use client::{Client, Link, Login, Touched, Watch};

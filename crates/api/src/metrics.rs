@@ -71,4 +71,6 @@ pub struct GatewayReport {
 pub struct Measured {
     /// At the gateways. `None` with too few requests to tell.
     pub p99_micros: Option<u64>,
+    /// Some gateway serves it, so a lack of requests is its clients' doing.
+    pub is_reachable: bool,
 }

@@ -14,8 +14,9 @@ use ebb_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cluster, Host, Ledger, Moved, OperatorLease, OperatorState, PastChange, Pod, Record, RecordKey,
-    RequestRecord, Rollout, RolloutTurn, Secret, Shown, Stage, Uid, Volume, member_name, split_member_name,
+    Cluster, Demand, Demands, Host, Hour, Ledger, Moved, OperatorLease, OperatorState, PastChange, Pod,
+    Record, RecordKey, RequestRecord, Rollout, RolloutTurn, Secret, Shown, Stage, Uid, Volume, member_name,
+    split_member_name,
 };
 
 /// Every object, by name. The orchestrator holds the original, and a [`crate::Watch`] a filtered copy.
@@ -45,6 +46,9 @@ pub struct Objects {
     pub shown: BTreeMap<String, Shown>,
     /// Each cluster's latest changes, oldest first. No watch has them either.
     pub histories: BTreeMap<String, Vec<PastChange>>,
+    /// The present load of each cluster that has more than a slight one. No watch has this, or the next.
+    pub demands: BTreeMap<String, Demand>,
+    pub hours: BTreeMap<String, Vec<Hour>>,
     /// A host's watch has those for its folder and its labels, and other watches none.
     pub records: BTreeMap<RecordKey, RequestRecord>,
 }
@@ -70,6 +74,8 @@ pub enum Change {
     Request(RecordKey, Option<Box<RequestRecord>>),
     Shown(String, Option<Shown>),
     History(String, Option<Vec<PastChange>>),
+    Demand(String, Option<Demand>),
+    Hours(String, Option<Vec<Hour>>),
 }
 
 impl Change {
@@ -87,8 +93,16 @@ impl Change {
                 | Moved(_, None)
                 | Shown(_, None)
                 | History(_, None)
+                | Demand(_, None)
+                | Hours(_, None)
                 | Request(_, None)
         )
+    }
+
+    /// Only the orchestrator reads it, so no watch is sent it.
+    pub fn is_private(&self) -> bool {
+        use Change::*;
+        matches!(self, Moved(..) | Shown(..) | History(..) | Demand(..) | Hours(..))
     }
 
     /// For one that may come from an earlier release's store or labels.
@@ -120,6 +134,8 @@ impl Change {
             | Change::Moved(..)
             | Change::Shown(..)
             | Change::History(..)
+            | Change::Demand(..)
+            | Change::Hours(..)
             | Change::Request(..) => None,
         }
     }
@@ -145,6 +161,8 @@ impl Objects {
             Change::Lease(lease) => self.lease = lease,
             Change::Shown(name, shown) => set(&mut self.shown, name, shown),
             Change::History(name, history) => set(&mut self.histories, name, history),
+            Change::Demand(name, demand) => set(&mut self.demands, name, demand),
+            Change::Hours(name, hours) => set(&mut self.hours, name, hours),
             Change::Moved(name, moved) => set(&mut self.moved, name, moved),
             Change::Request(key, record) => set(&mut self.records, key, record.map(|record| *record)),
             Change::Rollout(name, rollout) => set(&mut self.rollouts, name, rollout.map(|rollout| *rollout)),
@@ -170,6 +188,8 @@ impl Objects {
             }
             Change::Shown(name, _) => Change::Shown(name.clone(), self.shown.get(name).cloned()),
             Change::History(name, _) => Change::History(name.clone(), self.histories.get(name).cloned()),
+            Change::Demand(name, _) => Change::Demand(name.clone(), self.demands.get(name).copied()),
+            Change::Hours(name, _) => Change::Hours(name.clone(), self.hours.get(name).cloned()),
             Change::Moved(name, _) => Change::Moved(name.clone(), self.moved.get(name).copied()),
             Change::Request(key, _) => {
                 Change::Request(key.clone(), self.records.get(key).cloned().map(Box::new))
@@ -300,13 +320,8 @@ impl Objects {
         let name = cluster.name();
         let mut host_load = BTreeMap::<&str, u32>::new();
         let others = || self.clusters.values().filter(|other| other.name() != name);
-        for other in others() {
-            let claims = &other.requests.claims;
-            let present =
-                self.volumes_of(other.name()).take_while(|_| claims.is_empty()).map(|(_, it)| &it.host);
-            for host in present.chain(claims.values().map(|claim| &claim.host)) {
-                *host_load.entry(host).or_default() += 1;
-            }
+        for host in others().flat_map(|other| self.eventual_hosts(other)) {
+            *host_load.entry(host).or_default() += 1;
         }
         let changing = others().filter(|other| !other.requests.claims.is_empty() && !other.requests.deleted);
         Snapshot {
@@ -329,6 +344,7 @@ impl Objects {
                 .collect(),
             turn: self.step_of(name).map(|(rollout, step)| step.turn(self.summary_of(rollout))),
             hosts_to_free: Vec::new(),
+            demands: self.demands_of(name),
             cluster,
         }
     }
@@ -377,6 +393,8 @@ pub struct Snapshot {
     pub turn: Option<RolloutTurn>,
     /// While a shrink is judged: the hosts from which it takes its leavers, in this order, where it has the choice.
     pub hosts_to_free: Vec<String>,
+    #[serde(skip)]
+    pub demands: Demands,
 }
 
 impl Snapshot {

@@ -134,6 +134,7 @@ pub enum Query {
     },
     /// Answered with a [`LocalGatewayAnswer`](crate::LocalGatewayAnswer).
     LocalGateway(Box<crate::LocalGatewayCall>),
+    Plan(crate::Selection),
 }
 
 /// Which objects a watch copies.

@@ -234,6 +234,9 @@ pub struct Preview {
     pub tolerance_before: Option<Tolerance>,
     #[serde(default)]
     pub tolerance_after: Option<Tolerance>,
+    /// `None` if its load is slight, or unknown.
+    #[serde(default)]
+    pub load: Option<crate::LoadPreview>,
     pub warnings: Vec<String>,
 }
 

@@ -192,7 +192,7 @@ pub enum Write {
     },
     /// Makes this the spec, as a new generation, and sets `state.rollback`.
     RollBack {
-        spec: ClusterSpec,
+        spec: Box<ClusterSpec>,
         layout: Layout,
         reason: String,
     },

@@ -118,7 +118,7 @@ pub enum Change {
         /// Refuse unless the cluster is at this generation (0: it must not exist)
         #[arg(long, value_name = "N")]
         if_generation: Option<u64>,
-        /// Apply it even if that undoes a later `ebb scale`
+        /// Apply it even if that undoes a later `ebb scale`, or leaves too few members for the present load
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -153,6 +153,9 @@ pub enum Change {
         /// Also retire these hosts, so that data moves once; `auto` retires those that the shrink empties
         #[arg(long, value_name = "HOST,...|auto", value_parser = retirement)]
         retire: Option<Retirement>,
+        /// Shrink even if the members that stay couldn't carry the present load
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         limits: Limits,
         #[command(flatten)]
@@ -222,6 +225,9 @@ pub enum Change {
         /// Its number in `ebb history` [default: the latest]
         #[arg(long, value_name = "N")]
         change: Option<u64>,
+        /// Shrink even if the members that stay couldn't carry the present load
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         limits: Limits,
         #[command(flatten)]
@@ -319,6 +325,17 @@ pub enum Read {
     },
     /// Show every removal: who asked, each stage's time, and the proofs
     Ledger { name: String },
+    /// Show each cluster's least safe size, what limits it, and when it will be full
+    Plan {
+        /// Clusters [default: all]
+        #[arg(value_name = "NAME")]
+        names: Vec<String>,
+        /// The clusters whose labels match, such as tier=gold,region!=eu
+        #[arg(short = 'l', long, value_name = "SELECTOR", conflicts_with = "names")]
+        selector: Option<String>,
+        #[arg(long, hide = true, conflicts_with_all = ["names", "selector"])]
+        all: bool,
+    },
     /// List past changes, and which of them `undo` can reverse
     History { name: Option<String> },
     /// Show the shard map

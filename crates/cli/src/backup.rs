@@ -257,6 +257,7 @@ fn fitted(old: ClusterSpec, members: Option<u32>, zones: u32, bytes: u64) -> Clu
         coordinator_zones: (spread < coordinators).then_some(spread),
         shards: None,
         min_members: None,
+        autoscale: None,
         deletion_protection: false,
         backup: None,
         ..old

@@ -27,15 +27,17 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
     let asks = matches!(change, Change::Apply { yes, .. } | Change::Scale { yes, .. } | Change::Undo { yes, .. } if !yes.yes);
     let each = |clusters: Clusters, action| Command::Each { clusters: clusters.into(), action };
     let forced = |command: Command, force| if force { Command::Forced(command.into()) } else { command };
-    let limited = |command: Command, limits: Limits| {
-        let terms = Terms { limits: limits.into(), ..Terms::default() };
+    let with = |command: Command, terms: Terms| {
         if terms == Terms::default() { command } else { Command::With { command: command.into(), terms } }
     };
+    let limited =
+        |command, limits: Limits| with(command, Terms { limits: limits.into(), ..Terms::default() });
     let (command, DryRun { dry_run }) = match change {
         Change::Apply { file, if_generation, force, limits, pace, mode, .. } => {
             let apply = Command::Apply { manifests: read_manifests(&file)?, if_generation };
             // Whoever names the generation has seen what it holds.
-            (limited(forced(pace.of(apply), force || if_generation.is_some()), limits), mode)
+            let terms = Terms { knows_spec: if_generation.is_some(), limits: limits.into(), is_edit: false };
+            (with(forced(pace.of(apply), force), terms), mode)
         }
         Change::Scale {
             clusters,
@@ -45,6 +47,7 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
             drain_rate,
             volume_size,
             retire,
+            force,
             limits,
             pace,
             mode,
@@ -59,7 +62,7 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
                 retire,
                 ..Resize::default()
             };
-            (limited(pace.of(each(clusters, Action::Scale(resize))), limits), mode)
+            (limited(forced(pace.of(each(clusters, Action::Scale(resize))), force), limits), mode)
         }
         Change::Retire { hosts, undo, limits, pace, mode } => {
             (limited(pace.of(Command::Retire { hosts, undo }), limits), mode)
@@ -67,8 +70,8 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
         Change::Replace { name, members, hold, mode } => {
             (limited(Command::Replace { cluster: name, members }, Limits { hold, ..Limits::default() }), mode)
         }
-        Change::Undo { clusters, change, limits, pace, mode, .. } => {
-            (limited(pace.of(each(clusters, Action::Undo { change })), limits), mode)
+        Change::Undo { clusters, change, force, limits, pace, mode, .. } => {
+            (limited(forced(pace.of(each(clusters, Action::Undo { change })), force), limits), mode)
         }
         Change::Label { words, limits, mode } => (limited(labelling(words)?, limits), mode),
         Change::Cancel { clusters, mode } => (each(clusters, Action::Cancel), mode),

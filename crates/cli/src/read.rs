@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use console::Term;
-use ebb_api::{Client, LogPosition, RolloutRow, Status};
+use ebb_api::{Client, LogPosition, RolloutRow, Selection, Status};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::sleep;
@@ -75,6 +75,13 @@ pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
             // A record's JSON never changes once it is written.
             records.iter_mut().for_each(|record| record.folder_remains_on = None);
             format.print(&records, |_| text.clone())
+        }
+        Read::Plan { names, selector, .. } => {
+            let named = if names.is_empty() { Selection::All } else { Selection::Named(names) };
+            format.print(
+                &client.plan(selector.map_or(named, Selection::Labelled)).await?[..],
+                view::advice::list,
+            )
         }
         Read::History { name } => format.print(&client.history(name).await?[..], view::history::list),
         Read::Compare { name } => crate::compare::run(client, &name, format).await,

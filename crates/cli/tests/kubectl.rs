@@ -290,7 +290,7 @@ fn a_cordoned_node_gets_no_new_member_and_a_drained_one_is_safe_to_stop() {
     ebb.create("db", "members: 3, coordinators: 3, shards: 4");
     assert!(host(0)["members"] == 0 && host(0)["retiring"] == false);
     kubectl.fails("drain b-1", "zone b");
-    kubectl.fails("label node a-1 tier=gold", "belong to their agents");
+    kubectl.fails("annotate node a-1 tier=gold", "belong to their agents");
     kubectl.ok("uncordon a-1 b-1");
 
     kubectl.ok("cordon a-2");

@@ -165,6 +165,9 @@ impl Service {
         let request = Request::User { by: by.name.clone(), dry_run, command };
         let (reply, version) = self.writer.submit_for(Some(by), request, observed).await?;
         let Reply::Outcome(mut outcome) = reply else { unreachable!("a command gets an outcome") };
+        for preview in outcome.clusters.iter_mut().filter(|it| it.leaving.len() > it.joining.len()) {
+            preview.warnings.extend(self.overload_warning(&preview.name));
+        }
         if dry_run && !is_rollout {
             let previews = outcome.clusters.iter_mut().filter(|preview| answering.contains(&preview.name));
             join_all(previews.map(|preview| self.refine(preview, &volume_sizes, deadline))).await;

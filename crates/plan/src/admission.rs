@@ -266,7 +266,7 @@ pub(crate) fn rounding<'a>(world: &'a World, size: u32) -> impl Fn(&ZoneCounts) 
 }
 
 /// The cluster's proportions, evened out as far as the coordinators and the data need.
-fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
+pub(crate) fn scaled_zones(world: &World, spec: &ClusterSpec) -> ZoneCounts {
     let (cluster, wished) = (world.cluster, rounding(world, spec.members)(&stayers_by_zone(world)));
     let works = |zones: &ZoneCounts| {
         Target::new(spec, zones.clone(), cluster.requests.replace.clone()).problem(world).is_none()

@@ -82,6 +82,16 @@ pub fn scaled_away_after(cluster: &Cluster, new: &ClusterSpec) -> Vec<ClusterSpe
     left
 }
 
+/// Under `autoscale`, a file that still has a size which has since been replaced leaves the size as it is.
+pub fn follow_autoscale(cluster: &Cluster, file: &mut ClusterSpec) -> bool {
+    let is_old = cluster.requests.scaled_away.iter().any(|old| size(old) == size(file));
+    let follows = is_old && file.autoscale.is_some() && cluster.spec.autoscale.is_some();
+    if follows {
+        (file.members, file.zones) = size(&cluster.spec);
+    }
+    follows
+}
+
 /// Whether they agree in every key that `ebb scale` can set.
 pub fn is_scaled_alike(one: &ClusterSpec, other: &ClusterSpec) -> bool {
     let keys = |spec: &ClusterSpec| (size(spec), spec.coordinator_zones, spec.drain_rate, spec.volume_size);

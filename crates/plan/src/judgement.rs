@@ -135,7 +135,7 @@ fn retiring_hosts(world: &World) -> Vec<Wait> {
         .filter(|_| !due.is_empty())
         .map(|turn| Wait::on(format!("its turn in {} to leave {}", turn.rollout.name, list(&due))));
     let stranded = (!stranded.is_empty()).then(|| {
-        Wait::on(format!("a new request to leave {}, since its rollout has ended", list(&stranded)))
+        Wait::on(format!("a new request to leave {}, since its rollout or change has ended", list(&stranded)))
             .helped_by(format!("ebb retire {}", Vec::from_iter(stranded).join(" ")))
     });
     due.into_iter().chain(stranded).collect()

@@ -14,6 +14,8 @@
 //! `judgement` says what is still missing.
 
 mod admission;
+mod advice;
+mod autoscale;
 mod balance;
 mod blockers;
 mod canary;
@@ -34,6 +36,7 @@ mod history;
 mod hosts;
 mod judgement;
 mod limits;
+mod load;
 mod maintenance;
 mod membership;
 mod names;
@@ -61,14 +64,17 @@ mod zones;
 pub use admission::{
     apply, check_hosts, check_room, go_back, rebalance, reconcile_origin, replace, scale, undo,
 };
+pub use advice::advise;
+pub use autoscale::{AUTOSCALER, Resizing, SAVE_INTERVAL, autoscale};
 pub use capacity::has_outsized_shards;
 pub use comparisons::choices_against;
 pub use draft::{Orders, Step};
 pub use freeing::hosts_to_free;
-pub use guards::{check_keeps_scale, is_scaled_alike, scaled_away_after};
+pub use guards::{check_keeps_scale, follow_autoscale, is_scaled_alike, scaled_away_after};
 pub use hindsight::Hindsight;
 pub use history::{history_rows, undoing};
 pub use hosts::{HostNeeds, clusters_in_maintenance};
+pub use load::{add_demands, check_load};
 pub use maintenance::check_maintenance;
 pub use names::name_members;
 pub use pods::{directory, missing_pods};

@@ -16,7 +16,7 @@ use crate::capacity::Forecast;
 use crate::membership::Membership;
 use crate::target::ADMISSION;
 use crate::world::{Member, World};
-use crate::{drain, headroom, limits, quorum, zones};
+use crate::{drain, headroom, limits, load, quorum, zones};
 
 /// `after` is the snapshot with the request in it.
 pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
@@ -43,6 +43,7 @@ pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
     let voters = quorum::eventual_voters(&world, &plan);
     let mut preview = Preview {
         changes: changes(&before.cluster.revision(), &after.cluster.revision()),
+        load: load::preview(before, &world, &plan),
         limits: limits::of_plan(&world, &plan),
         members_before: before.cluster.layout.zones.values().sum(),
         leaving: world.members().filter(|member| !plan.keeps(member)).map(leaver).collect(),
@@ -59,6 +60,7 @@ pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
         ..Default::default()
     };
     preview.warnings.extend(tolerance_warnings(&preview));
+    preview.warnings.extend(load::warning(&world, &plan, preview.load));
     let held: u64 = preview.leaving.iter().map(|leaver| leaver.bytes).sum();
     let share =
         world.data_bytes().unwrap_or(0) * COPIES as u64 / u64::from(after.cluster.spec.members.max(1));
@@ -139,6 +141,7 @@ pub fn changes(before: &Revision, after: &Revision) -> Vec<String> {
             ("coordinatorZones", spec.required_coordinator_zones().to_string()),
             ("shards", spec.shards.map_or("auto".into(), |count| count.to_string())),
             ("minMembers", spec.min_members.map_or("none".into(), |least| least.to_string())),
+            ("autoscale", spec.autoscale.map_or("none".into(), |it| format!("{} to {}", it.min, it.max))),
             ("headroom", spec.headroom.to_string()),
             ("volumeSize", spec.volume_size.to_string()),
             ("drainRate", spec.drain_rate.to_string()),

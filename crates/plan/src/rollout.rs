@@ -72,7 +72,7 @@ fn roll_back(world: &World, draft: &mut Draft, config: Config, reason: String) {
     state.previous_config.take_if(|previous| *previous == config);
     (state.settled_config, state.suspicion, state.restart) = (Some(config), None, None);
     let (spec, layout) = (ClusterSpec { config, ..world.cluster.spec.clone() }, world.cluster.layout.clone());
-    draft.writes.push(Write::RollBack { spec, layout, reason });
+    draft.writes.push(Write::RollBack { spec: spec.into(), layout, reason });
 }
 
 fn cannot_start(world: &World, member: &Member) -> bool {

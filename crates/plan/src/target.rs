@@ -170,7 +170,7 @@ impl Target {
         })
     }
 
-    fn worst_loss(&self, world: &World) -> Option<WorstLoss> {
+    pub fn worst_loss(&self, world: &World) -> Option<WorstLoss> {
         self.as_if_accepted(world, |after| {
             WorstLoss::new(after, &Membership::plan(after), headroom::ADMITTED)
         })
@@ -198,7 +198,7 @@ impl Target {
         self.as_if_accepted(world, |after| read(after, Forecast::new(after, &Membership::plan(after), goal)))
     }
 
-    fn as_if_accepted<T>(&self, world: &World, read: impl FnOnce(&World) -> T) -> T {
+    pub fn as_if_accepted<T>(&self, world: &World, read: impl FnOnce(&World) -> T) -> T {
         let mut after = world.snapshot.clone();
         let (spec, requests) = (&mut after.cluster.spec, &mut after.cluster.requests);
         (spec.members, spec.volume_size) = (self.members(), Size(self.volume_size));

@@ -249,6 +249,10 @@ impl Client {
         self.query(Query::History { cluster }).await
     }
 
+    pub async fn plan(&self, clusters: Selection) -> Result<Vec<crate::Advice>> {
+        self.query(Query::Plan(clusters)).await
+    }
+
     /// Events with a sequence number above `after`, oldest first.
     pub async fn events(&self, cluster: Option<&str>, after: u64) -> Result<Vec<Event>> {
         self.query(Query::Events { cluster: cluster.map(Into::into), after }).await

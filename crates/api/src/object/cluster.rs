@@ -113,6 +113,9 @@ pub struct Requests {
     /// The running operation's own, in place of the spec's.
     #[serde(skip_serializing_if = "Limits::is_empty")]
     pub limits: Limits,
+    /// When a person last chose the size of a cluster that has `autoscale`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sized_by_hand: Option<Timestamp>,
     /// The room that the running operation was admitted with. Other clusters' requests count it as taken.
     #[serde(skip_serializing_if = "Claims::is_empty")]
     pub claims: Claims,

@@ -10,6 +10,7 @@ mod maintenance;
 mod operator_state;
 mod rollout;
 mod secret;
+mod usage;
 mod workload;
 
 use std::{collections::BTreeMap, fmt};
@@ -26,6 +27,7 @@ pub use operator_state::*;
 pub use rollout::*;
 pub use secret::Secret;
 use serde::{Deserialize, Serialize};
+pub use usage::*;
 pub use workload::*;
 
 /// Tells an object from any other that had or will have its name.

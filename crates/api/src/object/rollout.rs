@@ -29,6 +29,8 @@ pub struct Rollout {
     /// Each step's change gets these.
     #[serde(default, skip_serializing_if = "crate::Limits::is_empty")]
     pub limits: crate::Limits,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_forced: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -56,6 +56,9 @@ pub struct Host {
     pub maintenances: Vec<super::Maintenance>,
     #[serde(default)]
     pub disk: Option<DiskReport>,
+    /// How many its agent may use. It is noted once the host's members have had work to do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub processors: Option<u32>,
     /// Why an agent that is trying to join under this name is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub contest: Option<String>,
@@ -122,6 +125,7 @@ impl Host {
             maintenance_until: None,
             maintenances: Vec::new(),
             disk: None,
+            processors: None,
             contest: None,
             set_aside: Vec::new(),
             gateway: Box::default(),

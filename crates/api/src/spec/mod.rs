@@ -98,6 +98,9 @@ pub struct ClusterSpec {
     /// Any request for fewer members is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_members: Option<u32>,
+    /// Keeps the cluster at the size that `ebb plan` gives, within these bounds. It shrinks only in the `window`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub autoscale: Option<Autoscale>,
     /// With `zone`, a shrink must leave the room to rebuild a lost zone's copies. With `none` it need not.
     #[serde(default, skip_serializing_if = "Headroom::is_default")]
     pub headroom: Headroom,
@@ -134,6 +137,16 @@ pub struct ClusterSpec {
     /// What every member must be running with.
     #[serde(default, deserialize_with = "default_if_empty")]
     pub config: Config,
+}
+
+/// In members.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Autoscale {
+    #[schemars(range(min = 3, max = MOST_MEMBERS))]
+    pub min: u32,
+    #[schemars(range(min = 3, max = MOST_MEMBERS))]
+    pub max: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -280,6 +293,7 @@ impl ClusterSpec {
             coordinator_zones: None,
             shards: None,
             min_members: None,
+            autoscale: None,
             headroom: Headroom::Zone,
             volume_size: default_volume_size(),
             drain_rate: DrainRate::Auto,
@@ -355,8 +369,25 @@ impl ClusterSpec {
         } else if self.volume_size.0 == 0 {
             problem("volumeSize", "volumeSize is 0; give a member's capacity, such as 256GiB".into())
         } else {
-            self.zones_problem().or_else(|| self.limits().problem())
+            self.zones_problem().or_else(|| self.limits().problem()).or_else(|| self.autoscale_problem())
         }
+    }
+
+    fn autoscale_problem(&self) -> Option<Problem> {
+        let (Autoscale { min, max }, least) =
+            (self.autoscale?, self.min_members.unwrap_or(0).max(self.coordinators));
+        let message = if min < 3 {
+            format!("autoscale.min is {min}; a cluster needs 3 members or more")
+        } else if max > MOST_MEMBERS {
+            format!("autoscale.max is {max}; a cluster can have at most {MOST_MEMBERS}")
+        } else if max < min {
+            format!("autoscale.max is {max}, which is under its min of {min}")
+        } else if max < least {
+            format!("autoscale.max is {max}, but coordinators or minMembers need {least} members")
+        } else {
+            return None;
+        };
+        problem("autoscale", message)
     }
 
     fn zones_problem(&self) -> Option<Problem> {

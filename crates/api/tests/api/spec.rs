@@ -191,6 +191,7 @@ fn the_schema_lists_every_key_and_forbids_others() {
         min_members: Some(3),
         headroom: ebb_api::Headroom::None,
         host_selector: [("pool".into(), "gold".into())].into(),
+        autoscale: Some(ebb_api::Autoscale { min: 5, max: 9 }),
         window: "any".parse().ok(),
         max_p99: "50ms".parse().ok(),
         hold: "1h".parse().ok(),

@@ -66,6 +66,16 @@ fn summary(preview: &Preview) -> Facts {
         let eta = preview.eta_seconds.map_or(String::new(), |eta| format!(", {}", estimate(eta)));
         facts.add("To move", format!("{}{eta}", bytes(preview.bytes_to_move)));
     }
+    if let Some(load) = preview.load.filter(|it| it.before != it.after) {
+        facts.add(
+            "Load",
+            format!(
+                "{:.0}% -> {:.0}% of what the members can carry",
+                load.before * 100.0,
+                load.after * 100.0
+            ),
+        );
+    }
     if !preview.limits.is_empty() {
         let closed = preview.closed_seconds;
         let closed =

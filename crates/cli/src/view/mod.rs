@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod addresses;
+pub mod advice;
 pub mod change;
 pub mod history;
 pub mod ledger;

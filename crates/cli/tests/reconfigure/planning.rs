@@ -59,6 +59,31 @@ fn a_drain_whose_objective_cannot_be_met_holds_warns_and_ends() {
 }
 
 #[test]
+fn a_plan_keeps_its_history_through_restarts_and_autoscale_follows_it() {
+    let db = Loaded::start(FIVE_ZONES, "members: 6");
+    let plan = || db.list("plan").remove(0);
+    let since = eventually("a measurement", || plan()["measuredSince"].as_str().map(String::from));
+    restart_everything(&db);
+    db.wait("db");
+    let plan = eventually("a size", || Some(plan()).filter(|it| it["leastSafeMembers"].is_u64()));
+    assert!(
+        plan["measuredSince"] == since
+            && plan["leastSafeMembers"] == 5
+            && plan["limitedBy"] == "coordinators",
+        "{plan}"
+    );
+
+    let file = "members: 6, shards: 16, autoscale: {min: 8, max: 12}";
+    db.apply("db", file);
+    await_event(&db, "Autoscaled");
+    restart_everything(&db);
+    db.apply("db", file);
+    db.wait("db");
+    assert_eq!(db.members().len(), 8);
+    db.finish();
+}
+
+#[test]
 fn bad_limits_are_named_and_change_nothing() {
     let db = crate::support::Ebb::with_three_members(4);
     for (flag, key, value) in [

@@ -11,6 +11,7 @@ mod identity;
 mod label;
 mod place;
 mod pod;
+mod processors;
 mod records;
 mod reporter;
 mod shared;
@@ -296,6 +297,7 @@ async fn follow(agent: &Agent, host: &RefCell<Host>) -> ebb_api::Error {
     tokio::select! {
         error = watching => error,
         error = agent.reporter.run(&agent.client, name, &agent.place.fingerprint) => error,
+        never = agent.reporter.measure_processors() => never,
         () = agent.client.serve_logs(name, log_of) => unreachable!("it serves for ever"),
     }
 }

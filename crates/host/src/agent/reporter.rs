@@ -3,12 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use ebb_api::{Client, Cursor, HEARTBEAT, Objects, Pod, PodReport, PodStatus, Report, Serial, Uid};
+use ebb_api::{
+    Client, Cursor, HEARTBEAT, Objects, Pod, PodReport, PodStatus, ProcessorReport, Report, Serial, Uid,
+};
 use ebb_protocol::ClusterId;
 use ebb_protocol::capacity::DiskReport;
 use ebb_storage::Owner;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::processors::{self, ProcessorMeter};
 
 #[derive(Default)]
 pub(super) struct Reporter {
@@ -24,6 +29,7 @@ struct State {
     removed: Vec<Uid>,
     /// The latest report on the disk, until it has been sent.
     disk: Option<DiskReport>,
+    processors: Option<ProcessorReport>,
     /// With the step of the watch that it came from.
     applied: (u64, Cursor),
     saved: Serial,
@@ -109,6 +115,20 @@ impl Reporter {
         }
     }
 
+    /// The figures go with the next heartbeat.
+    pub async fn measure_processors(&self) -> ! {
+        let mut meter = ProcessorMeter::default();
+        loop {
+            let running = |(pod, _): &(PodReport, bool)| Some((pod.name.clone(), pod.status.pid?));
+            let pods = self.state().pods.values().filter_map(running).collect();
+            let measured = spawn_blocking(move || (meter.measure(pods), meter)).await;
+            let report;
+            (report, meter) = measured.expect("a panic ends the process");
+            self.state().processors = Some(report);
+            sleep(processors::INTERVAL).await;
+        }
+    }
+
     fn next_report(&self, host: &str, fingerprint: &str) -> Report {
         let mut state = self.state();
         let unsent =
@@ -121,6 +141,7 @@ impl Reporter {
             saved: state.saved,
             users: state.users.clone().into_iter().collect(),
             disk: state.disk.take(),
+            processors: state.processors.take(),
             pods,
             removed: state.removed.clone(),
         }

@@ -152,6 +152,28 @@ fn a_cancel_keeps_every_leaver_that_is_held() {
 }
 
 #[test]
+fn a_cancel_keeps_held_leavers_whose_hosts_were_retired_with_them() {
+    let mut model = Model::cluster("members: 15");
+    model.ask(Command::Apply {
+        manifests: vec![Manifest::new("a", spec("members: 15"))],
+        if_generation: None,
+    });
+    model.run_for(5);
+    let volumes = |model: &Model| Vec::from_iter(model.core.objects().volumes.keys().cloned());
+    let (before, retire) = (volumes(&model), Some(ebb_api::Retirement::Auto));
+    let action = Action::Scale(Resize { members: Some(10), retire, ..Resize::default() });
+    model.ask(limited(Command::Each { clusters: Selection::All, action }, "hold: 1h"));
+    model.run_until("both holds", |model| count(model, "LeaversHeld") == 2);
+    model.ask(cancel());
+    model.run_for(10);
+    model.assert_waits_on("a new request to leave");
+    model.ask(Command::Cancel { cluster: "a".into() });
+    model.run_until("both to converge", |model| model.statuses().all(|it| it.converged));
+    model.converge();
+    assert!(volumes(&model) == before && model.core.objects().hosts.values().all(|it| !it.retiring));
+}
+
+#[test]
 fn a_hold_ends_by_itself_or_on_request_and_the_proof_comes_afterwards() {
     let mut model = held();
     model.converge();

@@ -2,6 +2,7 @@
 
 mod admission;
 mod advice;
+mod autoscale;
 mod choices;
 mod config;
 mod coordinators;
@@ -11,6 +12,7 @@ mod guards;
 mod headroom;
 mod hosts;
 mod limits;
+mod load;
 mod once_window;
 mod pools;
 mod requests;

@@ -259,16 +259,13 @@ impl Transaction<'_> {
         preview
     }
 
-    pub(super) fn retire(
-        &mut self,
-        hosts: &[String],
-        undo: bool,
-        dry_run: bool,
-        asker: Asker,
-    ) -> Result<Outcome> {
-        self.edit_hosts(hosts, |host| (host.retiring, host.cordoned) = (!undo, host.cordoned && !undo))?;
+    /// For every cluster at once.
+    pub(super) fn set_retiring(&mut self, hosts: &[String], retiring: bool) -> Result<()> {
+        self.edit_hosts(hosts, |host| {
+            (host.retiring, host.cordoned) = (retiring, host.cordoned && retiring)
+        })?;
         self.note_retired(hosts);
-        if undo {
+        if !retiring {
             self.note_hosts_back(hosts);
         }
         let waits = |cluster: &&Cluster| hosts.iter().any(|host| cluster.requests.stays_on.contains(host));
@@ -276,6 +273,17 @@ impl Transaction<'_> {
             cluster.requests.stays_on.retain(|host| !hosts.contains(host));
             self.put_cluster(cluster);
         }
+        Ok(())
+    }
+
+    pub(super) fn retire(
+        &mut self,
+        hosts: &[String],
+        undo: bool,
+        dry_run: bool,
+        asker: Asker,
+    ) -> Result<Outcome> {
+        self.set_retiring(hosts, !undo)?;
         let names = hosts.join(", ");
         let (reason, message) = match (undo, dry_run) {
             (false, false) => ("Retiring", format!("retiring {names}")),

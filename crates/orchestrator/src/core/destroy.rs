@@ -383,8 +383,14 @@ impl Transaction<'_> {
         self.change(Change::Cluster(name.into(), None));
         self.change(Change::Secret(name.into(), None));
         self.change(Change::Moved(name.into(), None));
-        if self.objects().histories.contains_key(name) {
-            self.change(Change::History(name.into(), None));
+        if self.has_feature(ebb_protocol::format::Feature::Planning) {
+            for removal in [
+                Change::History(name.into(), None),
+                Change::Demand(name.into(), None),
+                Change::Hours(name.into(), None),
+            ] {
+                self.change(removal);
+            }
         }
         if self.objects().shown.contains_key(name) {
             self.change(Change::Shown(name.into(), None));

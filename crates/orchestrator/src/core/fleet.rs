@@ -335,8 +335,18 @@ impl Transaction<'_> {
             self.change(Change::Rollout(name, None));
         }
         let metadata = self.new_metadata(&format!("rollout-{number}"));
-        let rollout =
-            Rollout { metadata, number, what, by: by.into(), pace, steps, halt: None, paused: false, limits };
+        let rollout = Rollout {
+            metadata,
+            number,
+            what,
+            by: by.into(),
+            pace,
+            steps,
+            halt: None,
+            paused: false,
+            is_forced: asker.is_forced,
+            limits,
+        };
         let summary = rollout.summary(None);
         let (name, what, total) = (&summary.name, &summary.what, summary.total);
         let message = format!("{name}: {what} in {total} clusters, {} at a time, by {by}", pace.at_once);

@@ -177,6 +177,7 @@ impl Transaction<'_> {
             self.view(lookup::running_cluster(self.objects(), name)?.clone(), asker);
         let what = format!("undo, back to generation {}", before.generation);
         let admission = ebb_plan::undo(&snapshot, observed, before, self.now.wall)?;
+        self.check_load(&snapshot, &admission, asker)?;
         super::specs::note_scaled_away(&mut snapshot.cluster, &admission.spec);
         snapshot.cluster.state.rollback = None;
         Ok(self.accept(snapshot.cluster, admission, what, asker))

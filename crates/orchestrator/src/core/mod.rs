@@ -47,6 +47,7 @@ mod steering;
 mod tokens;
 mod transaction;
 mod upgrade;
+mod usage;
 mod users;
 
 use std::{
@@ -67,7 +68,6 @@ use ebb_api::{
 use ebb_protocol::{ClusterId, Time, countdowns, format::Features};
 use jiff::Timestamp;
 use rand::{SeedableRng, rngs::StdRng};
-pub use review::clusters_to_review;
 pub use rollouts::clusters_in_turn;
 pub use saved::Entry;
 pub(crate) use saved::RECORDS;
@@ -161,6 +161,8 @@ pub struct Core {
     tickets: BTreeMap<u64, destroy::IssuedTicket>,
     /// Of the clusters that rollouts are at.
     streaks: BTreeMap<String, rollouts::Streak>,
+    meters: usage::Meters,
+    autoscale_failures: BTreeMap<String, review::Failure>,
     upgrade: upgrade::Progress,
     token_ends: countdowns::Countdowns<String>,
     overlap_ends: countdowns::Countdowns<ebb_protocol::users::Verifier>,
@@ -198,6 +200,8 @@ impl Core {
             last_tick: now.monotonic,
             tickets: BTreeMap::new(),
             streaks: BTreeMap::new(),
+            meters: Default::default(),
+            autoscale_failures: BTreeMap::new(),
             upgrade: Default::default(),
             token_ends: Default::default(),
             overlap_ends: Default::default(),
@@ -263,7 +267,8 @@ impl Core {
     ) -> Result<(Reply, Vec<Entry>)> {
         let keep = !matches!(request, Request::User { dry_run: true, .. });
         let mut transaction = Transaction::begin(self, now);
-        transaction.is_request = matches!(request, Request::User { .. } | Request::AdvanceRollouts);
+        transaction.is_request =
+            matches!(request, Request::User { .. } | Request::AdvanceRollouts | Request::Review(_));
         transaction.concerns_keepers =
             matches!(request, Request::User { .. } | Request::Join(_) | Request::BeginCopy(_));
         transaction.is_report = matches!(request, Request::Report(_) | Request::GatewayStatus { .. });
@@ -322,7 +327,14 @@ impl Transaction<'_> {
             Request::MayDelete { host, volume, is_reversible } => {
                 Some(Reply::MayDelete(self.may_delete(&host, volume, is_reversible, observed)?))
             }
-            Request::Report(report) => self.report(report).map(|()| None)?,
+            Request::Report(mut report) => {
+                let processors = report.processors.take().map(|it| (report.host.clone(), it));
+                self.report(report)?;
+                if let Some((host, processors)) = processors {
+                    self.core.meters.note(&host, processors, self.now.monotonic);
+                }
+                None
+            }
             Request::GatewayStatus { host, ip, status } => {
                 self.note_gateway(&host, ip, status).map(|()| None)?
             }

@@ -138,7 +138,7 @@ impl Transaction<'_> {
                 spec.keep_guards_of(&cluster.spec);
                 let from_generation = cluster.metadata.generation;
                 let to_generation = from_generation + 1;
-                (cluster.metadata.generation, cluster.spec, cluster.layout) = (to_generation, spec, layout);
+                (cluster.metadata.generation, cluster.spec, cluster.layout) = (to_generation, *spec, layout);
                 self.warn(
                     Some(cluster.name()),
                     "RolledBack",

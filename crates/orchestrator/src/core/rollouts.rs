@@ -157,8 +157,9 @@ impl Transaction<'_> {
                 return;
             }
             let by = format!("{} ({})", rollout.by, rollout.name());
-            let terms = &Terms { limits: rollout.limits.clone(), ..Terms::default() };
-            let asker = Asker { is_forced: true, is_rollout: true, terms, ..Asker::new(&by, observed) };
+            let terms = &Terms { limits: rollout.limits.clone(), knows_spec: true, ..Terms::default() };
+            let asker =
+                Asker { is_forced: rollout.is_forced, is_rollout: true, terms, ..Asker::new(&by, observed) };
             let revision = |objects: &Objects| objects.clusters.get(&cluster).map(Cluster::revision);
             let origin = revision(self.objects());
             let change = change_for(&rollout.steps[index], self.objects().clusters.get(&cluster));

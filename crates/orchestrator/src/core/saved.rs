@@ -53,6 +53,8 @@ impl Entry {
                 Change::Moved(name, _) => format!("moved/{name}"),
                 Change::Shown(name, _) => format!("shown/{name}"),
                 Change::History(name, _) => format!("history/{name}"),
+                Change::Demand(name, _) => format!("demand/{name}"),
+                Change::Hours(name, _) => format!("hours/{name}"),
                 Change::Lease(_) => "lease".into(),
             },
         }

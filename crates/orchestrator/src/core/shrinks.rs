@@ -5,7 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use ebb_api::{Effect, Outcome, Preview, Resize, Result, Retirement, Selection, StepChange, Volume};
+use ebb_api::{
+    Effect, Need, Outcome, Preview, Resize, Result, Retirement, Right, Selection, StepChange, Volume,
+};
 
 use super::{Transaction, select, specs::Asker};
 use crate::lookup;
@@ -169,6 +171,41 @@ impl Transaction<'_> {
             self.edit_hosts(hosts, |host| host.retiring = true)?;
         }
         Ok(newly_retired)
+    }
+
+    /// A hold promises that a cancel keeps the leavers, so the cluster stays on their hosts. One that no other cluster is
+    /// leaving is no longer retired, if the asker may decide that.
+    pub(super) fn keep_hosts_of_held_leavers(&mut self, name: &str, asker: Asker) -> Result<()> {
+        let cluster = lookup::running_cluster(self.objects(), name)?;
+        if cluster.requests.origin.is_none() || cluster.limits().hold.is_none() {
+            return Ok(());
+        }
+        let is_retiring =
+            |host: &String| self.objects().hosts.get(host).is_some_and(|it| it.retiring && !it.forgotten);
+        let hosts =
+            self.objects().volumes_of(name).map(|(_, volume)| volume.host.clone()).filter(is_retiring);
+        let mut hosts = Vec::from_iter(BTreeSet::from_iter(hosts));
+        self.set_stays_on(name, &hosts, true)?;
+        let objects = self.objects();
+        let stays = |it: &Volume| {
+            objects.clusters.get(&it.cluster).is_some_and(|owner| owner.requests.stays_on.contains(&it.host))
+        };
+        hosts.retain(|host| self.volumes_on(host).all(stays));
+        let is_awaited =
+            objects.rollouts.values().any(|it| it.open_steps().any(|step| !step.change.leaves().is_empty()));
+        if hosts.is_empty()
+            || is_awaited
+            || self.check_grant(asker.by, &Need::new(Right::Operate, "retire --undo")).is_err()
+        {
+            return Ok(());
+        }
+        self.set_retiring(&hosts, false)?;
+        self.notice(
+            None,
+            "RetirementLifted",
+            format!("no longer retiring {}, by {}", hosts.join(", "), asker.by),
+        );
+        Ok(())
     }
 
     fn set_stays_on(&mut self, name: &str, hosts: &[String], stays: bool) -> Result<()> {

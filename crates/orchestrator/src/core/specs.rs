@@ -61,7 +61,7 @@ impl Transaction<'_> {
         asker: Asker,
     ) -> Result<Preview> {
         manifest.validate()?;
-        let Manifest { metadata, spec, .. } = manifest;
+        let Manifest { metadata, mut spec, .. } = manifest;
         let name = &metadata.name;
         self.check_is_readable(&spec)?;
         let known = self.objects().clusters.get(name).cloned();
@@ -69,7 +69,11 @@ impl Transaction<'_> {
         cluster.requests.restore = restore.or(cluster.requests.restore);
         let generation = cluster.metadata.generation;
         self.check_generation(name, if_generation)?;
-        let may_be_stale = !(asker.is_forced || asker.terms.is_edit || was_up_to_date(&cluster, &metadata));
+        let may_be_stale = !(asker.is_forced
+            || asker.terms.is_edit
+            || asker.terms.knows_spec
+            || was_up_to_date(&cluster, &metadata));
+        let is_behind = (may_be_stale || asker.is_rollout) && ebb_plan::follow_autoscale(&cluster, &mut spec);
         (cluster.metadata.labels, cluster.metadata.annotations) = (metadata.labels, metadata.annotations);
         // Asking for the restored spec accepts the rollback, which `wait` would otherwise go on reporting.
         cluster.state.rollback = None;
@@ -79,10 +83,11 @@ impl Transaction<'_> {
         if generation == 0 {
             self.check_no_request_is_missed()?;
         }
+        self.check_load(&snapshot, &admission, asker)?;
         if may_be_stale {
             ebb_plan::check_keeps_scale(&snapshot.cluster, &admission)?;
         }
-        snapshot.cluster.requests.scaled_away = if asker.terms.is_edit {
+        snapshot.cluster.requests.scaled_away = if asker.terms.is_edit || is_behind {
             ebb_plan::scaled_away_after(&snapshot.cluster, &spec)
         } else {
             Vec::new()
@@ -104,6 +109,7 @@ impl Transaction<'_> {
             (spec.window.is_some(), Feature::Planning, "`window`"),
             (spec.max_p99.is_some(), Feature::Planning, "`maxP99`"),
             (!spec.host_selector.is_empty(), Feature::Planning, "`hostSelector`"),
+            (spec.autoscale.is_some(), Feature::Planning, "`autoscale`"),
             (spec.hold.is_some(), Feature::Planning, "`hold`"),
         ];
         let mut used = keys.into_iter().filter(|(is_used, ..)| *is_used);
@@ -139,6 +145,11 @@ impl Transaction<'_> {
         Ok(preview)
     }
 
+    pub(super) fn check_load(&self, snapshot: &Snapshot, admission: &Admission, asker: Asker) -> Result<()> {
+        let seen = asker.observed.get(snapshot.cluster.name());
+        if asker.is_forced { Ok(()) } else { ebb_plan::check_load(snapshot, seen, admission, self.now.wall) }
+    }
+
     pub(super) fn check_generation(&self, name: &str, expected: Option<u64>) -> Result<()> {
         let generation = self.objects().clusters.get(name).map_or(0, |cluster| cluster.metadata.generation);
         expected.filter(|&expected| expected != generation).map_or(Ok(()), |expected| {
@@ -155,9 +166,13 @@ impl Transaction<'_> {
             let (mut snapshot, observed) = self.view(cluster, asker);
             snapshot.hosts_to_free.clone_from(&resize.hosts_to_free);
             let admission = ebb_plan::scale(&snapshot, observed, scale, self.now.wall)?;
+            self.check_load(&snapshot, &admission, asker)?;
             (snapshot, admission)
         };
         note_scaled_away(&mut cluster, &admission.spec);
+        if resize.size().is_some() {
+            note_sized(&mut cluster, asker, self.now.wall);
+        }
         let mut preview =
             self.accept(cluster, admission, format!("scale to {} members", scale.members), asker);
         preview.warnings.extend(self.note_asked(name, Some(resize), asker));
@@ -184,6 +199,7 @@ impl Transaction<'_> {
 
     /// `None` if nothing is running.
     pub(super) fn cancel(&mut self, name: &str, asker: Asker) -> Result<Option<Preview>> {
+        self.keep_hosts_of_held_leavers(name, asker)?;
         let mut cluster = lookup::running_cluster(self.objects(), name)?.clone();
         self.reaffirm(&mut cluster);
         if cluster != self.objects().clusters[name] {
@@ -266,6 +282,11 @@ impl Transaction<'_> {
             }
             _ => Effect::Unchanged,
         };
+        if spec.autoscale != cluster.spec.autoscale {
+            cluster.requests.sized_by_hand = None;
+        } else if spec.members != cluster.spec.members {
+            note_sized(&mut cluster, asker, self.now.wall);
+        }
         let before = cluster.revision();
         if revised || is_only_relabelled || matches!(effect, Effect::Created | Effect::Restored) {
             cluster.metadata.generation += 1;
@@ -328,6 +349,13 @@ impl Transaction<'_> {
         self.put_cluster(cluster);
         self.notice(Some(name), "Limited", format!("{limits}, by {by}"));
         Ok(format!("the change of {name} now has {limits}"))
+    }
+}
+
+/// A person's choice of a size stands, even if it is the present one.
+fn note_sized(cluster: &mut Cluster, asker: Asker, now: jiff::Timestamp) {
+    if cluster.spec.autoscale.is_some() && asker.by != ebb_plan::AUTOSCALER {
+        cluster.requests.sized_by_hand = Some(now);
     }
 }
 

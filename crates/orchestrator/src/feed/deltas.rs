@@ -215,10 +215,7 @@ pub(super) fn is_public(before: &Change, after: &Change) -> bool {
 
 fn filtered(view: &View, filter: &Filter, change: &Change, removed: Option<&Change>) -> Option<Change> {
     let wanted = match filter {
-        Filter::All => !matches!(
-            change,
-            Change::Request(..) | Change::Moved(..) | Change::Shown(..) | Change::History(..)
-        ),
+        Filter::All => !matches!(change, Change::Request(..)) && !change.is_private(),
         Filter::Host(host) => match change {
             Change::Record(_, _, record) if record.stage == ebb_api::Stage::Verified => {
                 view.objects.volumes.get(&record.member).is_some_and(|volume| volume.host == *host)

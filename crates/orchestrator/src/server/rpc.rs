@@ -174,6 +174,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::History { cluster } => {
             json(app.covered(service.past_changes(cluster.as_deref())?, |it| vec![&it.cluster]))
         }
+        Query::Plan(clusters) => json(app.covered(service.plan(&clusters).await?, |it| vec![&it.name])),
         Query::Shards { cluster } => json(service.shards(&cluster).await?),
         Query::Events { cluster, after } => {
             let events = service.events(cluster.as_deref(), after)?;

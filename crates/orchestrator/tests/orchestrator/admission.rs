@@ -71,7 +71,7 @@ fn applying_the_restored_spec_accepts_a_rollback() {
     let mut story = Story::with_cluster();
     let Revision { spec, layout, .. } = story.cluster().revision();
     story.command(scale(15)).unwrap();
-    story.write([Write::RollBack { spec: spec.clone(), layout, reason: "no start".into() }]).unwrap();
+    story.write([Write::RollBack { spec: spec.clone().into(), layout, reason: "no start".into() }]).unwrap();
     assert_eq!(story.cluster().state.rollback.as_ref().map(|undone| undone.to_generation), Some(3));
     story.apply("db", spec).unwrap();
     assert_eq!(story.cluster().state.rollback, None);
@@ -148,7 +148,7 @@ fn labels_and_annotations_raise_the_generation_and_begin_no_operation() {
 fn an_annotation_does_not_accept_a_rollback() {
     let mut story = Story::with_cluster();
     let Revision { spec, layout, .. } = story.cluster().revision();
-    story.write([Write::RollBack { spec: spec.clone(), layout, reason: "no start".into() }]).unwrap();
+    story.write([Write::RollBack { spec: spec.clone().into(), layout, reason: "no start".into() }]).unwrap();
     let mut manifest = Manifest::new("db", spec);
     manifest.metadata.annotations.insert("note".into(), "peak".into());
     story.command(Command::Relabel { manifest: manifest.clone().into(), if_generation: None }).unwrap();
@@ -175,7 +175,7 @@ fn of_two_scales_that_read_one_generation_only_the_first_is_accepted() {
 fn a_retirement_is_not_blamed_for_an_earlier_rollback() {
     let mut story = Story::with_cluster();
     let Revision { spec, layout, .. } = story.cluster().revision();
-    story.write([Write::RollBack { spec, layout, reason: "no start".into() }]).unwrap();
+    story.write([Write::RollBack { spec: spec.into(), layout, reason: "no start".into() }]).unwrap();
     story.send(Request::Join(Join::new("a-2", "a"))).unwrap();
     story.command(Command::Retire { hosts: vec!["a-1".into()], undo: false }).unwrap();
     assert_eq!(story.cluster().state.rollback, None);

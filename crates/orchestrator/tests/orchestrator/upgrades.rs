@@ -216,6 +216,7 @@ fn limits_labels_and_history_wait_for_the_finalize() {
     for command in [
         applying(ClusterSpec { host_selector: [("pool".into(), "gold".into())].into(), ..plain.clone() }),
         Command::Label { hosts: vec!["a-1".into()], labels: [("pool".into(), None)].into() },
+        applying(ClusterSpec { autoscale: Some(Autoscale { min: 5, max: 9 }), ..plain.clone() }),
         applying(ClusterSpec { hold, ..plain.clone() }),
         applying(ClusterSpec { window: "any".parse().ok(), ..plain.clone() }),
         applying(ClusterSpec { max_p99: "1s".parse().ok(), ..plain.clone() }),

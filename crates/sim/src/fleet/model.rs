@@ -36,6 +36,8 @@ pub struct Model {
     pub cramped: BTreeSet<String>,
     /// What the orchestrator measures of every cluster.
     pub measured: Measured,
+    /// The share of a processor that each member uses. Every host has 8.
+    pub busy: Option<f64>,
     pub operator_runs: bool,
     /// Whether agents bring their labels and records up to date.
     pub saves_labels: bool,
@@ -113,6 +115,7 @@ impl Model {
             drifted: BTreeMap::new(),
             cramped: BTreeSet::new(),
             measured: Measured::default(),
+            busy: None,
             operator_runs: true,
             saves_labels: true,
             saved: Vec::new(),
@@ -216,9 +219,7 @@ impl Model {
         }
         self.has_looked_at_rollouts = self.handle(Request::AdvanceRollouts).is_ok();
         if self.elapsed.as_millis().is_multiple_of(REVIEW_INTERVAL.as_millis()) {
-            let _ = self.handle(Request::Review(
-                names.iter().map(|it| (it.clone(), self.measured.clone())).collect(),
-            ));
+            self.review();
         }
         if !self.operator_runs {
             return;
@@ -292,6 +293,29 @@ impl Model {
             .iter()
             .filter_map(|it| if let Entry::Event(it) = it { Some(it.reason.as_str()) } else { None })
             .collect()
+    }
+
+    /// Lets time pass in which only the agents report, and the orchestrator reviews. It stops at a request.
+    pub fn watch_for(&mut self, time: Duration) {
+        let (end, asked) = (self.elapsed + time, self.snapshot().cluster.requests.latest.number);
+        while self.elapsed < end && self.core.objects().clusters[NAME].requests.latest.number == asked {
+            self.elapsed += 2 * REVIEW_INTERVAL;
+            self.review();
+        }
+    }
+
+    fn review(&mut self) {
+        for host in Vec::from_iter(self.hosts.keys().filter(|host| !self.dark.contains(*host)).cloned()) {
+            let Some(busy) = self.busy else { break };
+            let pods = self.core.objects().pods.iter().filter(|(_, pod)| pod.host == host);
+            let pods =
+                pods.map(|(name, _)| PodUsage { name: name.clone(), busy, processors: busy }).collect();
+            let processors = Some(ProcessorReport { count: 8, pods });
+            let _ = self.handle(Request::Report(Report { host, processors, ..Default::default() }));
+        }
+        let clusters = self.core.objects().clusters.keys();
+        let _ =
+            self.handle(Request::Review(clusters.map(|it| (it.clone(), self.measured.clone())).collect()));
     }
 
     /// Lets time pass in which nothing runs.
@@ -423,6 +447,10 @@ impl Model {
             writes: vec![ebb_api::Write::SetState(Box::new(state))],
         };
         self.handle(Request::Operate(batch)).expect("the batch is current");
+    }
+
+    pub fn now(&self) -> jiff::Timestamp {
+        clock(self.elapsed).wall
     }
 
     pub fn snapshot(&self) -> Snapshot {
