@@ -32,7 +32,7 @@ Its member hears of its own shards one at a time, so there was much news. Each s
 | Keep a hint until the map names someone else | If the new primary freezes and the old one leads again, the map never changes. Not built. |
 | **Keep it while the map names the member that gave it, for a second** | That case waits for at most a second after the last news |
 
-That is `experiments/drain/keep-hints.patch`, which hasn't landed yet. In [two runs of the main job](roofline-of-a-shrink.md#the-last-round-of-changes), the first 5 s then had a p99 of 90 and 82 ms. That machine ran no build without the change, and its disk was quick at both starts, so some of the gain may be the disk's.
+That is how it works now. In [two runs of the main job](roofline-of-a-shrink.md#the-last-round-of-changes), the first 5 s then had a p99 of 90 and 82 ms. That machine ran no build without the change, and its disk was quick at both starts, so some of the gain may be the disk's.
 
 ## Primaries that change twice
 

@@ -70,6 +70,8 @@ const LAST_CALL: Duration = HOLD.saturating_mul(2);
 pub const LONGEST_LIFETIME: Duration = Duration::from_millis(3500);
 /// How often deadlines are looked at.
 const SWEEP: Duration = Duration::from_millis(100);
+/// By then the map has told of a primary that has handed over, unless the hand-over failed.
+const MAP_LAG: Duration = Duration::from_secs(1);
 /// How long bulky receipts may stay, in case later writes replace them anyway.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
 /// A client at rest keeps room for this many.
@@ -339,6 +341,8 @@ pub struct Forwarder<O> {
     sweep_at: Option<Time>,
     closes_at: Option<Time>,
     are_routes_stale: bool,
+    /// When those that outlasted the last news of the map are to go.
+    hints_lapse_at: Option<Time>,
     unread_limit: usize,
     reply_room: Arc<ReplyRoom>,
 }
@@ -369,6 +373,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             strays: Strays::default(),
             closes_at: None,
             are_routes_stale: false,
+            hints_lapse_at: None,
             unread_limit: usize::MAX,
             reply_room: ReplyRoom::new(usize::MAX),
         }
@@ -640,7 +645,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
                 }
                 request.copies_in_doubt = 0;
             }
-            Verdict::Moved(primary) => stream.hint = primary,
+            Verdict::Moved(primary) => (stream.hint, stream.hinted) = (primary, (from, self.now)),
             Verdict::Unavailable(reason) => (stream.hint, stream.trouble) = (None, Some(reason)),
             Verdict::Preview { reply, digest } => {
                 let reservation = match long_bytes {
@@ -683,6 +688,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
         let now = self.now;
         self.links.values_mut().for_each(|link| link.date_reading(now));
         if self.sweep_at.take_if(|at| *at <= now).is_some() {
+            self.are_routes_stale |= self.hints_lapse_at.is_some_and(|at| at <= now);
             self.sweep();
             self.sweep_windows(shell);
         }
@@ -887,7 +893,16 @@ impl<O: Operation + Serialize> Forwarder<O> {
     }
 
     fn follow_routes(&mut self, shell: &impl Shell<O>) {
-        self.streams.values_mut().for_each(|stream| stream.hint = None);
+        self.hints_lapse_at = None;
+        for (slot, stream) in self.streams.iter_mut().filter(|(_, stream)| stream.hint.is_some()) {
+            // The news may be of other shards. Going back would cost two round trips, and a longer pause each time.
+            let (giver, lapses_at) = (stream.hinted.0, stream.hinted.1 + MAP_LAG);
+            if shell.primary(*slot) == Some(giver) && self.now < lapses_at {
+                self.hints_lapse_at = self.hints_lapse_at.max(Some(lapses_at));
+            } else {
+                stream.hint = None;
+            }
+        }
         let busy = self.streams.iter().filter(|(_, stream)| !stream.is_empty());
         for slot in busy.map(|(slot, _)| *slot).collect::<Vec<_>>() {
             let before = self.stream(slot).member;

@@ -61,6 +61,8 @@ pub(super) struct Stream {
     pub member: Option<MemberId>,
     /// The primary according to a member, which may know before the map does.
     pub hint: Option<MemberId>,
+    /// Which member said so, and when.
+    pub hinted: (MemberId, Time),
     /// Some requests have no copy under way. Numbered ones are held back, so that they go in order.
     pub is_behind: bool,
     pub retry_at: Option<Time>,

@@ -621,6 +621,19 @@ fn a_gateway_that_lives_long_keeps_up_with_newer_ones() {
 }
 
 #[test]
+fn news_of_other_shards_sends_no_write_back_to_a_former_primary_unless_the_map_goes_on_naming_it() {
+    let mut gateway = Gateway::new();
+    let receivers = |gateway: &Gateway| Vec::from_iter(gateway.outside.sent.iter().map(|(to, _)| *to));
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    gateway.answer(Verdict::Moved(Some(THERE)));
+    gateway.core.routes_changed();
+    gateway.flush();
+    assert_eq!(receivers(&gateway), [THERE]);
+    gateway.wait(Duration::from_millis(1200), |_| {});
+    assert_eq!(receivers(&gateway), [THERE, HERE]);
+}
+
+#[test]
 fn a_copy_names_only_serials_of_the_connection_that_it_goes_on() {
     let mut gateway = Gateway::new();
     let serials = |gateway: &Gateway| gateway.outside.sent.last().unwrap().1.stamp.turn.unwrap().serials;
