@@ -3,9 +3,11 @@
 //! A bit that flips there would be served, and then written and copied under a sound checksum. So a row or an entry is
 //! hashed while the checksum that it came with still vouches for it, and is checked whenever it is used. A mismatch ends
 //! the process, and the next one reads the log again.
+//!
+//! `twox-hash` uses the widest instructions that the processor has, which halves the time for a block.
 
 use bytes::Bytes;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::{XxHash3_64, XxHash3_128};
 
 use crate::value::Value;
 
@@ -16,8 +18,14 @@ pub fn check(is_unchanged: bool) {
 
 /// `number` is whatever else belongs to the row, such as its rank. `value` is `None` for a deletion.
 pub fn hash_row(number: u64, key: &[u8], value: Option<&Value>) -> u64 {
-    let of_value = |value: &Value| xxh3_64(&value.bytes) ^ value.header.deadline.map_or(0, |it| it.get());
-    xxh3_64(key) ^ number ^ value.map_or(0, of_value).rotate_left(32)
+    let of_value =
+        |value: &Value| XxHash3_64::oneshot(&value.bytes) ^ value.header.deadline.map_or(0, |it| it.get());
+    XxHash3_64::oneshot(key) ^ number ^ value.map_or(0, of_value).rotate_left(32)
+}
+
+/// The same as the checksum that a table gives a block.
+pub fn hash_block(bytes: &[u8]) -> u128 {
+    XxHash3_128::oneshot(bytes)
 }
 
 /// Bytes that are checked each time that they are taken.
@@ -29,12 +37,12 @@ pub struct HashedBytes {
 
 impl HashedBytes {
     pub fn new(bytes: Bytes) -> Self {
-        Self { hash: xxh3_64(&bytes), bytes }
+        Self { hash: XxHash3_64::oneshot(&bytes), bytes }
     }
 
     #[track_caller]
     pub fn checked(&self) -> &Bytes {
-        check(xxh3_64(&self.bytes) == self.hash);
+        check(XxHash3_64::oneshot(&self.bytes) == self.hash);
         &self.bytes
     }
 

@@ -16,7 +16,6 @@ use lsm_tree::table::block::decoder::ParsedItem;
 use lsm_tree::table::filter::block::FilterBlock;
 use lsm_tree::table::{Block, BlockHandle, DataBlock, IndexBlock};
 use lsm_tree::{Checksum, CompressionType, InternalValue, SeqNo};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Table, TableKey, detach_item, to_io};
 use crate::disk::direct::open_for_small_reads;
@@ -106,7 +105,7 @@ impl<'a> BlockReader<'a> {
             return Err(io::Error::other("a block is of the wrong kind"));
         }
         if compression != CompressionType::None {
-            block.header.checksum = Checksum::from_raw(xxh3_128(&block.data));
+            block.header.checksum = Checksum::from_raw(hashed::hash_block(&block.data));
         }
         cache.insert_block(self.table.id(), handle.offset(), block.clone());
         Ok(block)
@@ -145,7 +144,7 @@ impl<'a> BlockReader<'a> {
 
 #[track_caller]
 fn check(block: &Block) {
-    hashed::check(xxh3_128(&block.data) == block.header.checksum.into_u128());
+    hashed::check(hashed::hash_block(&block.data) == block.header.checksum.into_u128());
 }
 
 /// The blocks that an index lists, from the one that could hold the key.
