@@ -14,7 +14,9 @@ use rustix::thread::CpuSet;
 /// usually share a core, so at a half every core is busy.
 const SHORT: Range<f64> = 0.3..0.5;
 /// A turn with more arrivals saves little more.
-const ENOUGH_ARRIVALS: f64 = 8.0;
+const ENOUGH_ARRIVALS: f64 = 12.0;
+/// With this many arrivals a second, a loop gathers enough while it works. A pause would only lower its rate.
+const BUSY_RATE: f64 = 16_000.0;
 /// A loop with few arrivals has little to save. So a turn is at most this long for each thousand a second.
 const TURN_PER_THOUSAND: Duration = Duration::from_micros(250);
 /// Clients that wait for each reply send no more in a longer turn. So it is at most this long for each arrival beyond
@@ -67,7 +69,8 @@ impl Batching {
         self.shortage = shortage + SMOOTHING * (latest - shortage);
         let (rate, companions) =
             (arrivals as f64 / window.as_secs_f64(), (arrivals - turns) as f64 / turns as f64);
-        self.turn = Duration::from_secs_f64(self.shortage * ENOUGH_ARRIVALS / rate)
+        let wanted = self.shortage * ENOUGH_ARRIVALS * (1.0 - rate / BUSY_RATE).max(0.0);
+        self.turn = Duration::from_secs_f64(wanted / rate)
             .min(TURN_PER_THOUSAND.mul_f64(rate / 1000.0))
             .min(TURN_PER_COMPANION.mul_f64(companions));
     }
@@ -133,7 +136,7 @@ mod tests {
     fn a_turn_follows_the_shortage_of_processors_up_and_down() {
         let mut batching = Batching::default();
         let turns = [0.2, 0.4, 0.9, 0.2].map(|used| run(&mut batching, used, 1000, 8));
-        assert_eq!(turns, [0, 500, 1000, 0]);
+        assert_eq!(turns, [0, 375, 750, 0]);
     }
 
     #[test]
@@ -143,7 +146,7 @@ mod tests {
 
     #[test]
     fn neither_a_trickle_nor_large_batches_get_much_of_a_pause() {
-        assert_eq!([settled(1.0, 100, 2), settled(1.0, 1000, 200)], [50, 40]);
+        assert_eq!([settled(1.0, 100, 2), settled(1.0, 1000, 20)], [50, 0]);
     }
 
     #[test]

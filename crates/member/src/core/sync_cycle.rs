@@ -117,7 +117,7 @@ mod tests {
             }
             ((cycle.length() + MILLISECOND / 2).as_millis(), cycle.turn(Duration::ZERO).is_some())
         };
-        assert_eq!([under_load(0.2), under_load(0.8)], [(0, false), (3, true)]);
+        assert_eq!([under_load(0.2), under_load(0.8)], [(0, false), (2, true)]);
     }
 
     #[test]
