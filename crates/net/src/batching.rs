@@ -12,7 +12,7 @@ use rustix::thread::CpuSet;
 
 /// Over these shares of the processors in use, a turn grows from nothing to its whole length. Two processors
 /// usually share a core, so at a half every core is busy.
-const SHORT: Range<f64> = 0.3..0.5;
+const SHORT: Range<f64> = 0.4..0.6;
 /// A turn with more arrivals saves little more.
 const ENOUGH_ARRIVALS: f64 = 12.0;
 /// With this many arrivals a second, a loop gathers enough while it works. A pause would only lower its rate.
@@ -135,7 +135,7 @@ mod tests {
     #[test]
     fn a_turn_follows_the_shortage_of_processors_up_and_down() {
         let mut batching = Batching::default();
-        let turns = [0.2, 0.4, 0.9, 0.2].map(|used| run(&mut batching, used, 1000, 8));
+        let turns = [0.3, 0.5, 0.9, 0.3].map(|used| run(&mut batching, used, 1000, 8));
         assert_eq!(turns, [0, 375, 750, 0]);
     }
 
