@@ -10,8 +10,10 @@
 
 **What failed first.** The second seed still broke, since it came before the finalize, when a gateway can't ask. It now holds requests for those 5 s instead, which a later resend can outlast.
 
-The hold first had no end of its own. `a_redirected_watch_stops_the_next_transaction_on_its_slot_here` then hung, since its client never follows its redirect. So a client that runs for 5 s more before it resends can still lose its order, as behind [a fence](../fences.md#what-no-gateway-can-tell).
+The hold first had no end of its own. `a_redirected_watch_stops_the_next_transaction_on_its_slot_here` then hung, since its client never follows its redirect. So it was given 5 s, after which a late resend still lost its order. No gateway can tell that client from one that will never resend, but it can refuse in both cases.
+After the 5 s the old gateway now withdraws the connection's redirects, and goes on once the successor has voided their tickets. That needs the finalize, and a successor that answers.
+Of four clients in the test, only the nameless one had lost its order. It still did with the withdrawal, since only connections that had been seen to send ahead were held. Now all but pools are.
 
 Keeping the departure was rejected on paper. After a lifted seal it would redirect a client that has rightly come back, and each redirect would prolong it.
 
-**Test.** Seeds 8800086 and 8803665 in `a_hand_over_doubles_and_reorders_nothing`.
+**Test.** Seeds 8800086 and 8803665 in `a_hand_over_doubles_and_reorders_nothing`, and `a_redirect_that_is_followed_long_after_its_hand_over_ended_stays_ahead_of_later_calls`.

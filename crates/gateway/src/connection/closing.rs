@@ -21,7 +21,7 @@ use crate::moves::{Answer, Cohort, DELIVER_WITHIN, Redirect, TICKETS_KEPT_FOR};
 
 /// A connection is closed after this long unused.
 const KEPT_IDLE: Duration = Duration::from_secs(1);
-/// A client that has run for this long, and hasn't followed a redirect, has given it to its program as an error.
+/// A client that has run for this long may have given a redirect to its program as an error, so that is withdrawn.
 const TO_RESEND: Duration = Duration::from_secs(5);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -79,9 +79,9 @@ impl Closing {
 
     /// Whether a request that started now could pass a redirected one.
     pub fn holds_later_requests(&mut self, now: Time) -> bool {
-        self.unfollowed
-            .take_if(|it| it.is_overtakable && now >= *it.held_since.get_or_insert(now) + TO_RESEND);
-        self.unfollowed.as_ref().is_some_and(|it| it.is_overtakable) && self.awaits_a_resend(now)
+        let Some(it) = self.unfollowed.as_mut().filter(|it| it.is_overtakable) else { return false };
+        it.held_since.get_or_insert(now);
+        self.awaits_a_resend(now)
     }
 
     fn awaits_a_resend(&mut self, now: Time) -> bool {
@@ -144,7 +144,8 @@ impl<S> Connection<S> {
         }
         let (caller, connection) = (self.caller(backend.source()), self.session.id());
         self.closing.unfollowed = self.closing.unfollowed.take().and_then(|it| {
-            let redirect = Redirect { caller, connection, digest: it.digest };
+            let is_withdrawn = it.held_since.is_some_and(|since| now >= since + TO_RESEND);
+            let redirect = Redirect { caller, connection, digest: it.digest, is_withdrawn };
             let answer = backend.moves(|moves, now| {
                 let can_ask = moves.features.has(Feature::RedirectFences);
                 can_ask.then(|| moves.applications.ask_whether_followed(it.to, redirect, now))

@@ -184,7 +184,7 @@ impl<S: Socket> Connection<S> {
             let is_turned_away = departure.is_redirected || departure.state == State::Refusing;
             let is_answered = self.has_no_backlog() && !self.is_readable && !self.holds_redirects();
             if !is_turned_away || end <= now && is_answered {
-                if self.may_send_ahead() {
+                if self.follows_redirects() && !self.library.is_pooled {
                     self.closing.note_return(now);
                 }
                 self.replies.release_refusal();

@@ -48,6 +48,8 @@ pub struct Redirect {
     pub caller: Caller,
     pub connection: u64,
     pub digest: u64,
+    /// Later requests are about to run at the old gateway, so no redirected one of its connection may start any more.
+    pub is_withdrawn: bool,
 }
 
 /// For requests of one connection, in their order.

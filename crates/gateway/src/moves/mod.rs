@@ -406,7 +406,8 @@ impl Moves {
                 self.answer(from, number, issued);
             }
             Message::HasCome { number, redirect } => {
-                self.answer(from, number, vec![self.tickets.has_come(from, redirect)])
+                let has_come = self.tickets.has_come(from, redirect);
+                self.answer(from, number, vec![has_come])
             }
             Message::Acknowledgement { client } => {
                 self.acknowledged.extend(self.is_handing_over.then_some((client, from)))

@@ -268,10 +268,17 @@ impl Tickets {
     }
 
     /// Whether that request has come and ended, or is no longer awaited.
-    pub fn has_come(&self, from: SocketAddr, Redirect { caller, connection, digest }: Redirect) -> bool {
+    pub fn has_come(&mut self, from: SocketAddr, redirect: Redirect) -> bool {
+        let Redirect { caller, connection, digest, is_withdrawn } = redirect;
+        if is_withdrawn {
+            let is_awaited =
+                |it: &Ticket| it.origin == (from, connection) && matches!(it.state, State::Awaited);
+            let awaited = Vec::from_iter(self.all.iter().filter(|(_, it)| is_awaited(it)).map(|it| *it.0));
+            awaited.into_iter().for_each(|number| self.change(number, |it| it.state = State::Void));
+        }
         let equal = [&self.by_digest, &self.void_by_digest].map(|it| numbers(it, digest ^ caller.hash()));
         let is_running = |it: &Ticket| matches!(&it.state, State::Running(run) if run.strong_count() > 0);
-        let open = equal.into_iter().flatten().map(|it| &self.all[&it]);
+        let open = equal.into_iter().flatten().filter(|_| !is_withdrawn).map(|it| &self.all[&it]);
         open.chain(self.all.values().filter(|it| is_running(it))).all(|it| it.origin != (from, connection))
     }
 

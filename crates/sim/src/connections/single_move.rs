@@ -67,6 +67,12 @@ impl Move {
         self.hand_over_for(Purpose::Seal);
     }
 
+    pub fn end_the_hand_over(&mut self) {
+        self.hand_over = None;
+        self.gateways[OLD].census(&Default::default(), self.now);
+        self.gateways[OLD].moves.borrow_mut().set_handing_over(false, self.now);
+    }
+
     fn hand_over_for(&mut self, purpose: Purpose) {
         self.gateways[OLD].moves.borrow_mut().set_handing_over(true, self.now);
         self.hand_over = Some(HandOver::new(purpose, 1, address(OLD), self.now));

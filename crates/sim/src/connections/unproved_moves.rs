@@ -62,6 +62,29 @@ fn redis_rs_that_wakes_after_a_seal_has_each_call_redirected_until_it_has_a_map(
 }
 
 #[test]
+fn a_redirect_that_is_followed_long_after_its_hand_over_ended_stays_ahead_of_later_calls() {
+    let run = |library, target| {
+        let (mut it, mut old) = Move::begin(library, false, 1);
+        it.call(&mut old, 1);
+        it.wait(1000);
+        let redirects = it.read(&mut old);
+        it.end_the_hand_over();
+        it.wait(1000);
+        it.keep_calling(&mut old, 10_000);
+        it.read(&mut old);
+        let mut new = it.open(target);
+        it.follow(&mut new, &redirects);
+        it.wait(3000);
+        it.read(&mut new);
+        assert_eq!(new.awaited.len(), 0);
+        it.check(old);
+    };
+    let clients = [("ioredis", STOPOVER), ("redis-rs", STOPOVER), ("node-redis", NEW), (NAMELESS, NEW)];
+    let broken = clients.map(|(library, target)| crate::verdict::catch(|| run(library, target)).err());
+    assert!(broken.iter().all(Option::is_none), "{broken:?}");
+}
+
+#[test]
 fn a_successor_that_started_in_the_move_grants_no_ticket() {
     use ebb_gateway::moves::{Letter, Message};
 
