@@ -71,8 +71,8 @@ pub struct Job {
     /// Give reads and writes that cap each, as the rig does
     #[arg(long, requires = "disk")]
     pub separate_reads: bool,
-    /// How many MB/s of a replica a member compares, with its rests. A shard of 2.9 GB took 13 to 20 s
-    #[arg(long, default_value_t = 175.0)]
+    /// How many MB/s of a replica a member compares. A shard of 2.9 GB took 3 to 5 s of work
+    #[arg(long, default_value_t = 700.0)]
     pub compare: f64,
     /// The most that a member reads back, in MB/s
     #[arg(long, default_value_t = 1000.0)]

@@ -80,7 +80,7 @@ pub struct Copying {
     pub cap: Option<u64>,
     pub rates: DiskRates,
     used: DiskUse,
-    /// What an earlier process left of each copy, which this one has yet to read again.
+    /// What has arrived of each copy, and this process has yet to read back.
     unchecked_bytes: BTreeMap<ShardId, f64>,
     bytes_since_heartbeat: f64,
 }
@@ -216,8 +216,10 @@ impl Hardware for Machines {
             let bytes = missing_bytes.min(shipped as u64);
             world.machine_mut(request.from).sent_bytes += bytes;
             let unchecked = world.machine_mut(to).copying.unchecked_bytes.entry(request.shard).or_default();
-            *unchecked = (*unchecked - checked).max(0.0);
-            Flow { bytes, is_checking: *unchecked > 0.0 }
+            *unchecked = (*unchecked - checked).max(0.0) + bytes as f64;
+            let is_checking = *unchecked > 0.0;
+            world.hardware.reading.note_read_on_arrival(to, request.shard);
+            Flow { bytes, is_checking }
         };
         streams.into_iter().zip(rates.chunks(2)).map(flow).collect()
     }

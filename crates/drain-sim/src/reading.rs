@@ -58,6 +58,11 @@ impl Reading {
         !self.comparisons.is_empty()
     }
 
+    /// A copy is read back while it arrives, and that counts for the proof.
+    pub fn note_read_on_arrival(&mut self, member: MemberId, shard: ShardId) {
+        self.read_backs.entry(member).or_default().shards.insert(shard);
+    }
+
     pub fn is_reading_back(world: &World<Machines>) -> bool {
         world
             .reading

@@ -59,7 +59,13 @@ impl Resources {
                 .map(|limit| limit.map_or(f64::INFINITY, |rate| rate as f64));
             let DiskRates { reads, writes } = machine.copying.rates;
             let [reads, writes] = [reads, writes].map(|rate| rate.unwrap_or(AMPLE));
-            [if member.runs() { machine.speed_now() } else { 0.0 }, received.min(cap), sent, reads, writes]
+            [
+                if member.runs() { machine.speed_now() } else { 0.0 },
+                received.min(cap),
+                sent.min(cap),
+                reads,
+                writes,
+            ]
         });
         Self::new(&world.job, machines)
     }

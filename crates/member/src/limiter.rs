@@ -118,7 +118,7 @@ impl Admission for Limiter {
     fn admit(&mut self, most: usize) -> io::Result<usize> {
         let mut state = self.limiters.state();
         let (mut bytes, mut due) = (most, 0);
-        if self.is_paced && self.direction == Direction::In {
+        if self.is_paced {
             let bucket = &mut state.buckets[self.direction as usize];
             bytes = most.min(bucket.piece_bytes() as usize);
             bucket.taken += bytes as u64;

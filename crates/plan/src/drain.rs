@@ -62,7 +62,13 @@ pub fn present_rate_of_a_member(world: &World, least: u64) -> u64 {
 pub fn assumed_rate(world: &World, plan: &Membership) -> u64 {
     let (members, counted) = receivers(world, plan);
     ((world.state.copy_rate.unwrap_or(ASSUMED_COPY_RATE) as f64 * counted) as u64)
-        .min(cap(world).saturating_mul(members))
+        .min(cap(world).saturating_mul(members.min(senders(world, plan))))
+}
+
+/// Leavers send their own data. A few share that with the other replicas, which the cap holds no more than the receivers.
+fn senders(world: &World, plan: &Membership) -> u64 {
+    let leavers = world.members().filter(|member| !plan.keeps(member)).count();
+    if leavers < ebb_protocol::COPIES { u64::MAX } else { leavers as u64 }
 }
 
 /// A drain's last copies run alone, which takes about as long as one copy does among the others.

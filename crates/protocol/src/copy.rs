@@ -116,7 +116,7 @@ pub const LEAST_PACE: f64 = 0.375;
 /// What every member needs to know to set its own pace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PaceOrder {
-    /// The spec's cap on what each member receives.
+    /// The spec's cap on what each member receives, and on what it sends.
     pub bytes_per_second: Option<u64>,
     /// While `ebb pause` holds the cluster, copies that only move a replica stand still.
     pub is_paused: bool,

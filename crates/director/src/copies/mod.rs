@@ -1,13 +1,14 @@
 //! The leader's part in copies. The plan says where each shard is to be, and this brings the data there.
 //!
 //! `queue` works out the copies that a shard needs. `schedule` starts them as far as each machine's own pace allows, and
-//! chooses their sources. Receivers report on them, from which `transfers` finds those that have stopped, and `speeds`
+//! `sources` chooses where they come from. Receivers report on them, from which `transfers` finds those that have stopped, and `speeds`
 //! how fast each end is. `reassign` then moves the copies that would end last. None of it is committed but the orders.
 
 pub(crate) mod backlog;
 mod queue;
 mod reassign;
 mod schedule;
+mod sources;
 mod speeds;
 mod traffic;
 mod transfers;
@@ -22,7 +23,7 @@ use ebb_protocol::copy::{InFlight, PaceOrder};
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 
-use self::queue::CopyQueue;
+use self::queue::{CopyQueue, Requests};
 use self::reassign::Lateness;
 use self::schedule::Usage;
 use self::speeds::Speeds;
@@ -37,6 +38,7 @@ const LOG_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) struct Copies {
     queue: CopyQueue,
+    requests: Requests,
     transfers: Transfers,
     speeds: Speeds,
     traffic: Traffic,
@@ -53,9 +55,10 @@ pub(crate) struct Review {
 
 impl Copies {
     pub fn new(now: Time, calm_micros: u64) -> Self {
-        let (queue, transfers, speeds, lateness) = Default::default();
+        let (queue, requests, transfers, speeds, lateness) = Default::default();
         Self {
             queue,
+            requests,
             transfers,
             speeds,
             lateness,
@@ -152,7 +155,8 @@ impl Copies {
             orders.iter().copied().filter(|copy| situation.is_running(copy)).collect();
         let can_start = unchanged && situation.senders().next().is_some();
         targets.retain(|target| can_start && !situation.is_ordered(*target) && view.roster.is_up(*target));
-        let waiting = situation.rank(targets, &running);
+        self.requests.follow(view.map);
+        let waiting = situation.rank(targets, &running, &self.requests);
         self.queue.set_running(shard, running);
         self.queue.set_waiting(shard, waiting);
         (!unchanged).then_some(ShardStep::SetCopies(orders))

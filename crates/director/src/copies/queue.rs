@@ -8,19 +8,48 @@ use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use super::transfers::WAIT_WITH_ONE_COPY;
+use crate::ClusterMap;
 use crate::knowledge::Fault;
 use crate::situation::Situation;
 
 /// Past this, a log held for an absent replica costs more than a new copy.
 const LARGE_BACKLOG_BYTES: u64 = 128 << 20;
 
-/// A copy that waits to start. Those that sort first start first: repairs, then the largest.
+/// A copy that waits to start. Those that sort first start first: repairs, then those of the smallest request,
+/// then the largest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Waiting {
     /// The live copies that the shard will have without this one.
     pub copies: usize,
+    /// How many members the smallest request removes that waits for this shard.
+    pub request: usize,
     pub bytes: Reverse<u64>,
     pub shard: ShardId,
+}
+
+/// For each leaver, how many were excluded with it.
+#[derive(Default)]
+pub(super) struct Requests {
+    exclusion_version: u64,
+    sizes: BTreeMap<MemberId, usize>,
+}
+
+impl Requests {
+    /// The size of the smallest that waits for the shard.
+    pub fn of(&self, situation: Situation) -> usize {
+        situation.full_replicas().filter_map(|it| self.sizes.get(&it).copied()).min().unwrap_or(usize::MAX)
+    }
+
+    pub fn follow(&mut self, map: &ClusterMap) {
+        if std::mem::replace(&mut self.exclusion_version, map.exclusion_version) == map.exclusion_version {
+            return;
+        }
+        let mut requests: BTreeMap<_, Vec<MemberId>> = BTreeMap::new();
+        for leaver in map.member_ids().filter(|it| map.standing(*it) == Some(Standing::Excluded)) {
+            requests.entry(map.exclusion_of(leaver)).or_default().push(leaver);
+        }
+        self.sizes = requests.values().flat_map(|all| all.iter().map(|it| (*it, all.len()))).collect();
+    }
 }
 
 #[derive(Default)]
@@ -165,13 +194,19 @@ impl Situation<'_> {
     }
 
     /// A copy counts as a repair only if it adds a zone that the shard still lacks.
-    pub(super) fn rank(&self, targets: Vec<MemberId>, running: &[CopyOrder]) -> Vec<(MemberId, Waiting)> {
+    pub(super) fn rank(
+        &self,
+        targets: Vec<MemberId>,
+        running: &[CopyOrder],
+        requests: &Requests,
+    ) -> Vec<(MemberId, Waiting)> {
         let zone = |member: MemberId| self.roster.members[&member].zone;
         let covered = self.sources().chain(running.iter().map(|copy| copy.to));
         let zones: BTreeSet<usize> = covered.map(zone).collect();
+        let request = requests.of(*self);
         let rank = |target| {
             let copies = if zones.contains(&zone(target)) { COPIES } else { COPIES.min(zones.len()) };
-            (target, Waiting { copies, bytes: Reverse(self.known.bytes), shard: self.record.id })
+            (target, Waiting { copies, request, bytes: Reverse(self.known.bytes), shard: self.record.id })
         };
         targets.into_iter().map(rank).collect()
     }

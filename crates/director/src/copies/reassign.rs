@@ -17,6 +17,7 @@ use ebb_protocol::{MemberId, ShardId, Time};
 
 use super::Copies;
 use super::backlog::{Backlog, Backlogs, GAIN_IF_BEGUN, LEAST_GAIN_SECONDS, Pending};
+use super::speeds::FAR_QUICKER;
 use crate::facts::View;
 
 /// No copy starts while a new plan is being committed, so changes are gathered.
@@ -153,9 +154,17 @@ impl Copies {
             let (rate, backlog) = (self.speeds.of_copy(shard, order.to)?, backlogs.get(&order.to)?);
             let seconds = self.transfers.bytes_left(situation, order) as f64 / rate;
             let pace = self.traffic.pace_of(order.to).unwrap_or(1.0);
-            let anew = (situation.known.bytes as f64 / lone_speed)
-                .max(backlog.bytes / backlog.bytes_per_second.max(backlog.best_bytes_per_second * pace))
-                .max(seconds_left);
+            let receivers_best = backlog.bytes_per_second.max(backlog.best_bytes_per_second * pace);
+            let alone = situation.known.bytes as f64 / lone_speed;
+            // If neither end has ever been quick, only another source can show which of them is slow.
+            let is_unproven = !self.queue.by_target.contains_key(&order.to)
+                && self.speeds.has_only_sent_below(order.from, lone_speed / FAR_QUICKER)
+                && receivers_best < lone_speed / FAR_QUICKER;
+            let anew = if is_unproven {
+                alone * FAR_QUICKER
+            } else {
+                alone.max(backlog.bytes / receivers_best).max(seconds_left)
+            };
             let is_late = self.transfers.stage(situation, order) == CopyStage::Shipping
                 && situation.is_fully_replicated()
                 && seconds > anew * GAIN_IF_BEGUN + LEAST_GAIN_SECONDS;

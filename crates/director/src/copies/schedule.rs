@@ -1,21 +1,19 @@
 //! Starts waiting copies. Each machine says at what pace it can go, and a receiver that has room takes the shard whose
-//! source is least busy. A planned move begins from [the replica that it replaces](crate::soundness).
+//! source is least busy.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
-use ebb_protocol::copy::{CopyStage, LEAST_PACE, STREAMS_IN, STREAMS_OUT, USUAL_STREAMS};
+use ebb_protocol::copy::{CopyStage, LEAST_PACE, STREAMS_IN, USUAL_STREAMS};
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use super::Copies;
 use super::queue::Waiting;
-use super::speeds::FAR_QUICKER;
 use crate::Action;
 use crate::facts::View;
 use crate::room::{Holdings, Rooms};
-use crate::situation::Situation;
 
 /// At its full pace, while there are clients. More would only queue in front of the logs.
 const STREAMS_INTO_A_MACHINE: usize = 32;
@@ -30,10 +28,6 @@ const STREAMS_FOR_EACH: usize = 2;
 const FULL_COPY_BYTES: f64 = (2 << 20) as f64;
 const MOST_SMALL_COPIES: usize = 32;
 const LIGHTEST_COPY: f64 = 1.0 / 64.0;
-/// A member that stays has clients, so it sends only when that is this many times as quick.
-const COST_OF_STAYING: f64 = 1.5;
-/// Streams between the same two machines share what one would get, so each counts as this many more at its source.
-const COST_OF_SAME_PAIR: f64 = 3.0;
 /// A receiver chooses among this many of its next shards.
 const CHOICES: usize = 32;
 
@@ -46,28 +40,30 @@ pub(super) struct Usage {
     machines: BTreeMap<Option<IpAddr>, f64>,
     sources: BTreeMap<MemberId, Flow>,
     /// Copies from the first to the second.
-    pairs: BTreeMap<(MemberId, MemberId), usize>,
+    pub pairs: BTreeMap<(MemberId, MemberId), usize>,
+    /// The smallest request for which each could be sending a shard that is on its way.
+    pub requests: BTreeMap<MemberId, usize>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Flow {
-    copies: usize,
+pub(super) struct Flow {
+    pub copies: usize,
     streams: f64,
     bytes: u64,
 }
 
 impl Flow {
-    fn has_room(self, most_streams: usize) -> bool {
+    pub fn has_room(self, most_streams: usize) -> bool {
         self.streams < most_streams as f64 && self.copies < MOST_SMALL_COPIES
     }
 }
 
 impl Usage {
-    fn inflow(&self, member: MemberId) -> Flow {
+    pub fn inflow(&self, member: MemberId) -> Flow {
         self.receivers.get(&member).copied().unwrap_or_default()
     }
 
-    fn outflow(&self, member: MemberId) -> Flow {
+    pub fn outflow(&self, member: MemberId) -> Flow {
         self.sources.get(&member).copied().unwrap_or_default()
     }
 }
@@ -92,7 +88,7 @@ impl Copies {
         // Whoever has most left to receive decides when the drain ends, so it goes first, while more streams help it.
         targets.sort_by_key(|(to, queue)| {
             (
-                queue.first().map(|next| next.copies),
+                queue.first().map(|next| (next.copies, next.request)),
                 !usage.inflow(*to).has_room(USUAL_STREAMS),
                 Reverse(queue.len()),
             )
@@ -146,48 +142,18 @@ impl Copies {
         to: MemberId,
         queue: impl Iterator<Item = &'a Waiting>,
     ) -> Option<(ShardId, MemberId)> {
-        let has_room = |from| usage.outflow(from).has_room(STREAMS_OUT);
         let mut offers = queue.filter_map(|next| {
             let situation = view.situation(next.shard);
-            let keeps_up =
-                |it: &MemberId| situation.senders().all(|other| !self.speeds.is_far_quicker(other, *it));
-            let replaced = situation.replaced_by(to).filter(keeps_up);
-            let may_send = |from| has_room(from) && replaced.is_none_or(|it| it == from);
-            let (cost, from) = self.best_source(situation, usage, to, may_send)?;
+            let (cost, from) = self.first_source(situation, usage, to, next)?;
             Some((next, cost, from))
         });
         let first = offers.next()?;
         let is_alike = |(next, ..): &(&Waiting, f64, MemberId)| {
-            next.copies == first.0.copies && next.bytes.0 >= first.0.bytes.0 / 4 * 3
+            (next.copies, next.request) == (first.0.copies, first.0.request)
+                && next.bytes.0 >= first.0.bytes.0 / 4 * 3
         };
         let offers = std::iter::once(first).chain(offers.take_while(is_alike)).take(CHOICES);
         offers.min_by(|first, second| first.1.total_cmp(&second.1)).map(|(next, _, from)| (next.shard, from))
-    }
-
-    /// With its cost, which is about how long the copy would take, in parts of the usual time.
-    pub(super) fn best_source(
-        &self,
-        situation: Situation,
-        usage: &Usage,
-        to: MemberId,
-        may_send: impl Fn(MemberId) -> bool,
-    ) -> Option<(f64, MemberId)> {
-        let primary = situation.active()?.primary;
-        let cost = |from: MemberId| {
-            let alongside = usage.pairs.get(&(from, to)).copied().unwrap_or(0);
-            let streams = 1 + usage.outflow(from).copies + usage.inflow(from).copies;
-            let cost =
-                (streams as f64 + alongside as f64 * COST_OF_SAME_PAIR) / self.speeds.room_to_send(from);
-            let cost = if situation.has_twin(from) { cost * FAR_QUICKER } else { cost };
-            if situation.is_leaving(from) { cost } else { cost * COST_OF_STAYING }
-        };
-        // The one that is replaced may have the only other opinion, and the comparison is on its way.
-        let only = (situation.has_uncompared_twins() && situation.is_fully_replicated())
-            .then(|| situation.replaced_by(to))
-            .flatten();
-        let may_send = |from: &MemberId| may_send(*from) && only.is_none_or(|it| it == *from);
-        let costs = situation.senders().filter(may_send).map(|from| (cost(from), from));
-        costs.min_by_key(|&(cost, from)| (situation.is_sidelined(from), (cost * 1e3) as u64, from == primary))
     }
 
     pub(super) fn usage(&self, view: View) -> Usage {
@@ -197,6 +163,12 @@ impl Copies {
             let ships = self.transfers.stage(situation, order) <= CopyStage::Shipping;
             if ships && situation.is_running(&order) && !situation.is_returning(order.to) {
                 Self::count(view, &mut usage, shard, order);
+            }
+            if self.transfers.is_getting_on(shard, order) {
+                let request = self.requests.of(situation);
+                for sender in situation.senders() {
+                    usage.requests.entry(sender).and_modify(|it| *it = request.min(*it)).or_insert(request);
+                }
             }
         }
         usage

@@ -19,7 +19,7 @@ const SLOWEST_BELIEVED: f64 = 2.0;
 const ROUNDS_TO_BELIEVE: usize = 6;
 
 /// How many copies a source is taken to send at the usual speed, until it is found at its limit.
-const USUAL_ROOM: f64 = 6.0;
+pub(super) const USUAL_ROOM: f64 = 6.0;
 /// It takes a source that is this many times as quick to put the same rows on two replicas in a planned move.
 pub(super) const FAR_QUICKER: f64 = 3.0;
 
@@ -186,6 +186,11 @@ impl Speeds {
             longest,
             latest_receiver,
         })
+    }
+
+    /// Whether nothing that it has sent shows that it can do better than this, in bytes a second.
+    pub fn has_only_sent_below(&self, member: MemberId, rate: f64) -> bool {
+        self.sources.get(&member).is_none_or(|it| it.sent.best < rate)
     }
 
     /// As a source.

@@ -2,7 +2,8 @@
 //!
 //! A copy that changes its source starts again, since replicas' files differ. So a source is waited for, the longer
 //! the more it has sent. Then each other source has a turn. A receiver is given up on when none of them does better,
-//! or when the fault is plainly its own, and its copies are placed elsewhere.
+//! or when the fault is plainly its own, and its copies are placed elsewhere. A link that has failed one copy is tried
+//! last for all others, and isn't waited for.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,6 +28,8 @@ const MOST_SLOW_SOURCES: u32 = 3;
 /// A source that is trimming a shard's files says so twice in this time.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
 const BARRED_FOR: Duration = Duration::from_secs(30);
+/// A link that may have healed costs one more wait after this.
+const DEAD_FOR: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub(crate) struct Transfers {
@@ -34,6 +37,8 @@ pub(crate) struct Transfers {
     running: BTreeMap<(ShardId, MemberId), Running>,
     /// Receivers that are given no copies: until when, and why.
     barred: BTreeMap<MemberId, (Time, String)>,
+    /// From the first to the second, until when.
+    dead_links: BTreeMap<(MemberId, MemberId), Time>,
 }
 
 struct Running {
@@ -54,6 +59,7 @@ impl Transfers {
     /// A restart may have cured it.
     pub fn note_restart(&mut self, member: MemberId) {
         self.barred.remove(&member);
+        self.dead_links.retain(|(from, to), _| *from != member && *to != member);
     }
 
     pub fn report(&self, shard: ShardId, order: CopyOrder) -> Option<&CopyReport> {
@@ -84,6 +90,11 @@ impl Transfers {
         self.report(shard, order).is_some_and(|it| it.total_bytes == 0 && it.idle < SILENT_AFTER)
     }
 
+    pub fn is_getting_on(&self, shard: ShardId, order: CopyOrder) -> bool {
+        let is_well = |it: &CopyReport| it.failure.is_none() && it.total_bytes > 0 && it.idle < SILENT_AFTER;
+        self.report(shard, order).is_some_and(|it| it.stage == CopyStage::Shipping && is_well(it))
+    }
+
     /// The copy is to have another source, unless it has had too many.
     pub fn note_slow_source(&mut self, shard: ShardId, order: CopyOrder) {
         let running = self.running.get_mut(&(shard, order.to)).filter(|running| running.from == order.from);
@@ -94,6 +105,10 @@ impl Transfers {
         self.running
             .get(&(shard, to))
             .is_some_and(|it| it.failed_sources.contains(&from) || (it.is_slow && it.from == from))
+    }
+
+    pub fn is_dead(&self, CopyOrder { to, from }: CopyOrder) -> bool {
+        self.dead_links.contains_key(&(from, to))
     }
 
     pub fn is_barred(&self, member: MemberId) -> bool {
@@ -112,7 +127,8 @@ impl Transfers {
         orders: impl Iterator<Item = (Situation<'a>, CopyOrder)>,
     ) -> bool {
         let mut has_changed = self.barred.extract_if(.., |_, (until, _)| now >= *until).count() > 0;
-        let mut earlier = std::mem::take(&mut self.running);
+        self.dead_links.retain(|_, until| now < *until);
+        let (mut earlier, mut live_links) = (std::mem::take(&mut self.running), Vec::new());
         for (situation, order) in orders {
             let key = (situation.record.id, order.to);
             let fresh = Running {
@@ -129,7 +145,16 @@ impl Transfers {
                 }
                 None => fresh,
             };
-            if let Some(cause) = running.judge(situation, self.report(key.0, order))
+            let (link, report) = ((order.from, order.to), self.report(key.0, order));
+            let verdict = running.judge(situation, report, self.is_dead(order));
+            if self.is_getting_on(key.0, order) {
+                live_links.push(link);
+            } else if running.failed_sources.contains(&order.from)
+                && situation.senders().any(|it| it == order.from)
+            {
+                self.dead_links.entry(link).or_insert(now + DEAD_FOR);
+            }
+            if let Some(cause) = verdict
                 && !self.is_barred(order.to)
             {
                 tracing::warn!(member = %order.to, shard = %key.0, cause, "a member can't take copies");
@@ -139,13 +164,15 @@ impl Transfers {
             }
             self.running.insert(key, running);
         }
+        // Then it was the shard that failed.
+        live_links.iter().for_each(|link| _ = self.dead_links.remove(link));
         has_changed
     }
 }
 
 impl Running {
     /// Notes a source that has failed. Returns why the receiver is to be given up on, if it is.
-    fn judge(&mut self, situation: Situation, report: Option<&CopyReport>) -> Option<String> {
+    fn judge(&mut self, situation: Situation, report: Option<&CopyReport>, is_dead: bool) -> Option<String> {
         let age = situation.now.saturating_sub(self.since);
         let idle = report.map_or(age, |report| report.idle.min(age));
         let is_source_away = !situation.senders().any(|source| source == self.from);
@@ -179,6 +206,10 @@ impl Running {
             Some((failure, _)) if idle >= patience => {
                 self.failed_sources.insert(self.from);
                 has_tried_all(&self.failed_sources).then(|| format!("no source gets through ({failure})"))
+            }
+            Some(_) if is_dead && held_bytes == Some(0) => {
+                self.failed_sources.insert(self.from);
+                None
             }
             None if idle >= STUCK_AFTER && !is_source_away => {
                 Some(format!("nothing arrived for {STUCK_AFTER:?}"))

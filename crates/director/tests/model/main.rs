@@ -19,6 +19,7 @@ mod scale;
 mod settling;
 mod slow;
 mod soundness;
+mod sources;
 mod starvation;
 mod support;
 mod whole_sets;

@@ -135,7 +135,7 @@ fn check_repairs(world: &mut World<Plain>) {
     }
 }
 
-/// A receiver shares its rate equally among its copies, and so does a source that is slow to send.
+/// A receiver shares its rate equally among its copies, and so does a source that is capped or slow to send.
 fn flows(world: &World<Plain>) -> Vec<Flow> {
     let (mut incoming, mut outgoing) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
     for stream in world.streams() {
@@ -146,7 +146,11 @@ fn flows(world: &World<Plain>) -> Vec<Flow> {
         let (to, from) = (stream.to, stream.request.from);
         let limits = [world.process(to).told.pace, world.members[&to].slow_disk];
         let received = limits.into_iter().flatten().fold(world.bandwidth, u64::min) / incoming[&to];
-        let sent = world.members[&from].slow_to_send.map_or(u64::MAX, |rate| rate / outgoing[&from]);
+        let limits = [
+            world.members[&from].process.as_ref().and_then(|it| it.told.pace),
+            world.members[&from].slow_to_send,
+        ];
+        let sent = limits.into_iter().flatten().min().map_or(u64::MAX, |rate| rate / outgoing[&from]);
         let rate = if reaches(world, to, from) { received.min(sent) } else { 0 };
         Flow { bytes: rate * STEP.as_millis() as u64 / 1000, is_checking: false }
     };

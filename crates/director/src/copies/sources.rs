@@ -1,0 +1,106 @@
+//! Chooses the replica that a copy comes from.
+//!
+//! Any sound one will do. But a planned move from another than [the replica that it replaces](crate::soundness) has to be
+//! compared with that one, which reads the shard twice more. So that replica sends unless it would hold the copy back.
+
+use ebb_protocol::copy::STREAMS_OUT;
+use ebb_protocol::map::CopyOrder;
+use ebb_protocol::{COPIES, MemberId};
+
+use super::Copies;
+use super::queue::Waiting;
+use super::schedule::Usage;
+use super::speeds::{FAR_QUICKER, USUAL_ROOM};
+use crate::situation::Situation;
+
+/// A member that stays has clients, so it sends only when that is this many times as quick.
+const COST_OF_STAYING: f64 = 1.5;
+/// Clouds charge for the bytes that cross between zones.
+const COST_OF_ANOTHER_ZONE: f64 = 1.3;
+/// Streams between the same two machines share what one would get, so each counts as this many more at its source.
+const COST_OF_SAME_PAIR: f64 = 3.0;
+/// A source holds a copy back if it has this many times the streams of the receiver, and of another source.
+const CROWDED: f64 = 2.0;
+
+impl Copies {
+    /// For a copy that is about to start, with its cost. `None` if it should wait for a source.
+    pub(super) fn first_source(
+        &self,
+        situation: Situation,
+        usage: &Usage,
+        to: MemberId,
+        waiting: &Waiting,
+    ) -> Option<(f64, MemberId)> {
+        let load =
+            |from| (1 + usage.outflow(from).copies) as f64 * USUAL_ROOM / self.speeds.room_to_send(from);
+        let slack = if self.speeds.cap.is_some() { 1.0 } else { CROWDED };
+        let relieves = |replaced: MemberId, other: MemberId| {
+            // Members of one machine share its disk, unless it is the spec's cap that holds each back.
+            situation.compares_sources()
+                && (self.speeds.cap.is_some() || !share_a_machine(situation, replaced, other))
+                && load(replaced) > (CROWDED * load(other)).max(slack * (1 + usage.inflow(to).copies) as f64)
+        };
+        // A source that a smaller request can use is left to that, unless this is a repair.
+        let is_free = |from| {
+            waiting.copies < COPIES || usage.requests.get(&from).is_none_or(|it| *it >= waiting.request)
+        };
+        let keeps_up = |&from: &MemberId| {
+            !self.is_cut(situation, CopyOrder { to, from })
+                && situation.senders().all(|other| !self.speeds.is_far_quicker(other, from))
+        };
+        let replaced = situation.replaced_by(to).filter(keeps_up);
+        let may_send = |from| {
+            usage.outflow(from).has_room(STREAMS_OUT)
+                && is_free(from)
+                && replaced.is_none_or(|it| it == from || relieves(it, from))
+        };
+        self.best_source(situation, usage, to, may_send)
+    }
+
+    /// With its cost, which is about how long the copy would take, in parts of the usual time.
+    pub(super) fn best_source(
+        &self,
+        situation: Situation,
+        usage: &Usage,
+        to: MemberId,
+        may_send: impl Fn(MemberId) -> bool,
+    ) -> Option<(f64, MemberId)> {
+        let primary = situation.active()?.primary;
+        let cost = |from: MemberId| {
+            let alongside = usage.pairs.get(&(from, to)).copied().unwrap_or(0);
+            let streams = 1 + usage.outflow(from).copies + usage.inflow(from).copies;
+            let cost =
+                (streams as f64 + alongside as f64 * COST_OF_SAME_PAIR) / self.speeds.room_to_send(from);
+            if situation.is_leaving(from) { cost } else { cost * COST_OF_STAYING }
+        };
+        let zone = |member| situation.roster.get(member).map(|it| it.zone);
+        let rank = |&(cost, from): &(f64, MemberId)| {
+            let cost = if zone(from) == zone(to) || share_a_machine(situation, from, to) {
+                cost
+            } else {
+                cost * COST_OF_ANOTHER_ZONE
+            };
+            let is_cut = self.is_cut(situation, CopyOrder { to, from });
+            (is_cut, situation.is_sidelined(from), (cost * 1e3) as u64, from == primary)
+        };
+        // The one that is replaced may have the only other opinion, and the comparison is on its way.
+        let only = (situation.has_uncompared_twins() && situation.is_fully_replicated())
+            .then(|| situation.replaced_by(to))
+            .flatten();
+        let may_send = |from: &MemberId| may_send(*from) && only.is_none_or(|it| it == *from);
+        let costs = situation
+            .senders()
+            .filter(may_send)
+            .map(|from| (if situation.has_twin(from) { cost(from) * FAR_QUICKER } else { cost(from) }, from));
+        costs.min_by_key(rank)
+    }
+
+    fn is_cut(&self, situation: Situation, order: CopyOrder) -> bool {
+        self.transfers.is_dead(order) || situation.health.is_cut(order.from, order.to)
+    }
+}
+
+fn share_a_machine(situation: Situation, one: MemberId, other: MemberId) -> bool {
+    let machine = |member| situation.roster.session(member).map(|it| it.start.address.ip());
+    machine(one) == machine(other)
+}
