@@ -13,12 +13,20 @@ pub(crate) struct Demand {
     requests: Vec<u64>,
     began_at: Time,
     halved_at: Time,
+    /// The seconds that the counts covered then.
+    covered: f64,
     recounted_at: Time,
 }
 
 impl Demand {
     pub fn new(now: Time) -> Self {
-        Self { requests: Vec::new(), began_at: now, halved_at: now, recounted_at: Time::default() }
+        Self {
+            requests: Vec::new(),
+            began_at: now,
+            halved_at: now,
+            covered: 0.0,
+            recounted_at: Time::default(),
+        }
     }
 
     /// For every heartbeat, so that the counts fade when no requests come.
@@ -26,7 +34,7 @@ impl Demand {
         if now >= self.halved_at + HALF_LIFE {
             let halvings = (now - self.halved_at).div_duration_f32(HALF_LIFE).min(63.0) as u32;
             self.requests.iter_mut().for_each(|requests| *requests >>= halvings);
-            self.halved_at = now;
+            (self.covered, self.halved_at) = (self.seconds(now) / f64::from(halvings).exp2(), now);
         }
         for &(shard, count) in answered {
             let index = usize::from(shard.0);
@@ -37,7 +45,7 @@ impl Demand {
 
     /// After a split. Either half may be the busy one, and counts that began at different times can't be compared.
     pub fn restart(&mut self, now: Time) {
-        self.began_at = now;
+        (self.began_at, self.covered) = (now, -(now - self.halved_at).as_secs_f64());
         if std::mem::take(&mut self.requests).iter().any(|requests| *requests > 0) || now < self.recounted_at
         {
             self.recounted_at = now + RECOUNT;
@@ -52,6 +60,11 @@ impl Demand {
     /// Unknown while the counts may be low only because they have just begun.
     pub fn total(&self, now: Time) -> Option<u64> {
         (now >= self.began_at + HALF_LIFE).then(|| self.requests.iter().sum())
+    }
+
+    /// What one request a second adds to a count.
+    pub fn seconds(&self, now: Time) -> f64 {
+        self.covered + (now - self.halved_at).as_secs_f64()
     }
 
     pub fn of(&self, shard: ShardId) -> u64 {

@@ -25,6 +25,8 @@ const NOTABLE_GROWTH_BYTES: u64 = 32 << 20;
 const NOTABLE_LOAD_PERCENT: u64 = 15;
 /// And at least this many more, which is about 100 a second.
 const NOTABLE_REQUESTS: u64 = 2000;
+/// What a request costs a gateway, in parts of what it costs its primary.
+const COST_AT_A_GATEWAY: f64 = 0.3;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
 
 /// How long planned epoch changes wait for a leader that is about to step down.
@@ -155,7 +157,8 @@ impl Planning {
             return false;
         }
         self.weighed_at = view.now;
-        !self.left_some_unplaced && (was_split || view.unfinished.is_empty() && planner.has_a_busy_primary())
+        !self.left_some_unplaced
+            && (was_split || view.unfinished.is_empty() && planner.has_a_busy_primary(candidates))
     }
 
     /// A stand-in may have been adopted, or a member retired, under a plan that was on its way. Or a leaver has lost
@@ -248,7 +251,14 @@ impl Candidates {
         self.index.insert(spec.id, self.sites.len());
         self.members.push(spec.id);
         let repair_limit = rooms.volume_limit(spec.capacity_bytes, Purpose::Repair);
-        self.sites.push(Site { zone, volume_size: spec.capacity_bytes, repair_limit, disk, takes });
+        self.sites.push(Site {
+            zone,
+            volume_size: spec.capacity_bytes,
+            repair_limit,
+            disk,
+            takes,
+            other_requests: 0,
+        });
     }
 
     fn fingerprint(&self, seed: u64) -> u64 {
@@ -280,8 +290,10 @@ impl Planner<'_> {
         unfinished.any(|it| (1..COPIES).contains(&it.live_copies()) && it.owed().next().is_some())
     }
 
-    fn has_a_busy_primary(&self) -> bool {
-        let mut loads = BTreeMap::<_, u64>::new();
+    fn has_a_busy_primary(&self, candidates: &Candidates) -> bool {
+        let other_work = candidates.members.iter().zip(&candidates.sites);
+        let mut loads =
+            BTreeMap::from_iter(other_work.map(|(member, site)| (Some(member), site.other_requests)));
         for shard in &self.view.map.shards {
             *loads.entry(shard.home.first()).or_default() += self.view.demand.of(shard.record.id);
         }
@@ -331,7 +343,24 @@ impl Planner<'_> {
                 self.rooms,
             );
         }
+        self.add_gateways(&mut candidates);
         candidates
+    }
+
+    /// A host's members share its gateway's work. Where all are on one machine, moving a primary would relieve nothing.
+    fn add_gateways(&self, candidates: &mut Candidates) {
+        let (view, mut on_host) = (self.view, BTreeMap::<_, f64>::new());
+        let machines =
+            BTreeSet::from_iter(candidates.members.iter().filter_map(|it| Copies::machine_of(view, *it)));
+        if machines.len() <= 1 {
+            return;
+        }
+        let host = |member: &MemberId| view.roster.members[member].host;
+        candidates.members.iter().for_each(|member| *on_host.entry(host(member)).or_default() += 1.0);
+        for (member, site) in candidates.members.iter().zip(&mut candidates.sites) {
+            let requests = view.gateway_rate(*member) as f64 * view.demand.seconds(view.now);
+            site.other_requests = (requests * COST_AT_A_GATEWAY / on_host[&host(member)]) as u64;
+        }
     }
 
     fn run_placement(&self, candidates: &Candidates, rebalance: Rebalance) -> Placed {

@@ -305,12 +305,9 @@ fn follow_members(view: View, tally: &mut Tally, changes: &mut Changes) {
 }
 
 impl View<'_> {
-    /// The requests a second that the gateway of the member's host takes, for any cluster.
-    #[allow(dead_code)]
+    /// The requests a second that the gateway of the member's host takes for this cluster.
     pub fn gateway_rate(self, member: MemberId) -> u64 {
         let usage = self.roster.get(member).and_then(|it| self.gateways.of(it.host));
-        let rates =
-            usage.into_iter().flat_map(|it| it.clients.iter().map(|(_, rate)| rate).chain([&it.other_rate]));
-        rates.copied().map(u64::from).sum()
+        usage.into_iter().flat_map(|it| &it.clients).map(|(_, rate)| u64::from(*rate)).sum()
     }
 }

@@ -14,6 +14,8 @@ pub(crate) struct Site {
     pub disk: Option<DiskSpace>,
     /// Whether it may be given more than it holds.
     pub takes: bool,
+    /// Its part of the work of its host's gateway, counted like [`Item::requests`].
+    pub other_requests: u64,
 }
 
 /// A shard, to placement.

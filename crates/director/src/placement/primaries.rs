@@ -1,4 +1,5 @@
-//! Chooses each shard's primary among its replicas, so that sites answer about as many requests.
+//! Chooses each shard's primary among its replicas, so that sites answer about as many requests. One whose host has a
+//! busy gateway answers fewer.
 //!
 //! A primary moves only from or to a site that is far from the mean, and only if that brings the two sites closer by
 //! more than chance could undo. So choosing again on the next count moves nothing.
@@ -23,6 +24,8 @@ fn takers(sites: &[Site]) -> u64 {
 /// What the shards weigh.
 struct Scale {
     weights: Vec<u64>,
+    /// Each site's load before it leads anything.
+    other_work: Vec<u64>,
     /// The loads of sites that have no cause to give or take.
     tolerated: RangeInclusive<u64>,
     /// How far a site's load may be off by chance.
@@ -37,9 +40,18 @@ impl Scale {
         let least = 1 + requests / (20 * items.len().max(1) as u64);
         let weights =
             Vec::from_iter(items.iter().map(|item| if is_idle { 1 } else { item.requests + least }));
-        let mean = weights.iter().sum::<u64>() as f64 / takers(sites) as f64;
+        let led: u64 = weights.iter().sum();
+        // A site can do no more for a busy gateway than to lead nothing.
+        let most = if is_idle { 0 } else { led / takers(sites) };
+        let other_work = Vec::from_iter(sites.iter().map(|site| site.other_requests.min(most)));
+        let mean = (led + other_work.iter().sum::<u64>()) as f64 / takers(sites) as f64;
         let noise = if is_idle { 0 } else { (3.0 * mean.sqrt()).max(mean / 50.0) as u64 };
-        Scale { weights, tolerated: (mean * 0.85).floor() as u64..=(mean * 1.1).ceil() as u64, noise }
+        Scale {
+            weights,
+            other_work,
+            tolerated: (mean * 0.85).floor() as u64..=(mean * 1.1).ceil() as u64,
+            noise,
+        }
     }
 }
 
@@ -51,7 +63,7 @@ pub(super) fn choose(sites: &[Site], items: &[Item]) -> Vec<Vec<usize>> {
     let mut order: Vec<usize> = (0..items.len()).filter(|item| !homes[*item].is_empty()).collect();
     // Shards with the same members take turns with the others, so that no member fills up early.
     order.sort_by_key(|item| (Reverse(scale.weights[*item]), scramble(0, *item as u64)));
-    let mut choice = Choice { sites, scale, homes, loads: vec![0; sites.len()] };
+    let mut choice = Choice { sites, loads: scale.other_work.clone(), scale, homes };
 
     let mut leaderless = Vec::new();
     for &item in &order {

@@ -18,7 +18,7 @@ fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Vec<Vec<usize>> {
 fn site(zone: usize, disk: u32, mebibytes: u64) -> Site {
     let free = mebibytes * MIB + LOG_RESERVE_BYTES;
     let disk = Some(DiskSpace { id: disk, size: free, free, usage: Usage::default() });
-    Site { zone, volume_size: 1 << 50, repair_limit: 1 << 50, disk, takes: true }
+    Site { zone, volume_size: 1 << 50, repair_limit: 1 << 50, disk, takes: true, other_requests: 0 }
 }
 
 fn item(mebibytes: u64, sites: &[usize]) -> Item {
@@ -301,4 +301,16 @@ fn the_noise_in_an_even_load_leaves_the_primaries_even() {
             assert!(led.iter().all(|led| (10..=16).contains(led)), "{requests} requests: {led:?}");
         }
     }
+}
+
+#[test]
+fn a_member_beside_a_busy_gateway_leads_fewer_shards() {
+    let (mut sites, by_count) = even_cluster(18, 5, 360);
+    sites[0].other_requests = 12_000;
+    let busy = |home: &Vec<usize>| Item { requests: 1000, incumbents: vec![home[0]], ..item(10, home) };
+    let mut led = [0; 18];
+    primaries::choose(&sites, &Vec::from_iter(by_count.iter().map(busy)))
+        .iter()
+        .for_each(|home| led[home[0]] += 1);
+    assert!(led[0] <= 13 && led[1..].iter().all(|led| *led <= 25), "{led:?}");
 }
