@@ -54,7 +54,7 @@ So width 4 saves about a sixth of the CPU of random placement, which is less tha
 would save a tenth more. The runs with other shard counts differ too much from each other to say more than
 that 4,096 costs some CPU. A first try, on a machine busy with other work, gave 91 to 125 µs in no order.
 
-Nothing narrows a cluster again. Each shrink and each repair adds peers.
+These figures are from before [cells](replica-sets.md), when each shrink and each repair added peers for good.
 
 ## Shards a member
 
