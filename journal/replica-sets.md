@@ -56,7 +56,8 @@ Single swaps couldn't exchange one cell for another, so a cell with one client's
 
 ## Clusters that exist
 
-An upgrade moves nothing, and so makes no cells. LEGACY
+An upgrade moves nothing, and so makes no cells. Their sets form one sparse graph, though, and the search finds a good cut in it. A cluster of 90 that 0.5.0 had placed shrank to 54 with 1.17 replicas read for each
+one moved, and went from 60 sets to 47 (`old_cluster_shrinks_along_its_sets`).
 Members that join later form cells of their own, and leave whole. A cluster that an earlier shrink has already scattered keeps its sets, since nothing regroups data at rest.
 
 ## What it gains and costs
@@ -71,7 +72,7 @@ Members that join later form cells of their own, and leave whole. A cluster that
 | Uneven, `--named` | 891; not run; 633 | **1,388**; not run; 81 |
 | A zone's repair, at 50 GB a member | 245; 800 sets | 240; 789 sets |
 | One receiver at 40 MB/s, at 9 GB a member | 50; 456 sets | 53; 60 sets |
-LATER
+
 The plan has 36 sets. The other 24 are spent on late receivers, inside their cells where that helps.
 
 - **Named hosts on uneven machines drain more slowly.** A receiver has one or two sources, and no set is left to relieve it. With no limit on sets for receivers that are far behind, the two
