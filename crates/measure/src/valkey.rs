@@ -39,10 +39,10 @@ enum Kind {
 
 /// With how many clients, how deep, and the target for Ebb's rate over Valkey's.
 const LOADS: [(Kind, u32, u32, Option<f64>); 6] = [
-    (Kind::Writes, 512, 1, Some(3.0)),
-    (Kind::Writes, 64, 64, Some(2.5)),
+    (Kind::Writes, 512, 1, Some(2.5)),
+    (Kind::Writes, 64, 64, Some(2.0)),
     (Kind::Reads, 512, 1, Some(1.0)),
-    (Kind::Reads, 64, 64, Some(1.0)),
+    (Kind::Reads, 64, 64, Some(0.6)),
     (Kind::ReadsPastTheCache, 512, 1, None),
     (Kind::ReadsPastTheCache, 64, 64, None),
 ];

@@ -60,8 +60,7 @@ impl Greeting {
                     *self = if has_awaited_login { Self::Awaited } else { Self::Pipelined };
                     return Some(Step::Reply(reply));
                 }
-                *self =
-                    Self::Unanswered(replies.reserve(0, false, now), reply, kept.clone(), now + KEPT_BACK);
+                *self = Self::Unanswered(replies.reserve(0, false), reply, kept.clone(), now + KEPT_BACK);
                 None
             }
             step => {

@@ -102,11 +102,7 @@ impl<S> Connection<S> {
         let noted = backend.moves(|moves, now| self.add_watch(slot, source, moves, now));
         self.watching.ended.take_if(|ended| ended.sent_at.is_some());
         if !noted.is_spread() {
-            self.watching.unspread.push_back((
-                self.replies.reserve(0, false, now),
-                noted,
-                now + QUORUM_WITHIN,
-            ));
+            self.watching.unspread.push_back((self.replies.reserve(0, false), noted, now + QUORUM_WITHIN));
         }
     }
 
@@ -158,15 +154,10 @@ impl<S> Connection<S> {
     }
 
     /// Due just before the transaction starts.
-    pub(super) fn take_watches_over(
-        &mut self,
-        transaction: &mut Request,
-        left: BTreeSet<KeyState>,
-        now: Time,
-    ) {
+    pub(super) fn take_watches_over(&mut self, transaction: &mut Request, left: BTreeSet<KeyState>) {
         let was_watched = transaction.is_watched();
         if transaction.take_watches_over(left) && !was_watched {
-            self.watching.taken_over = Some(self.replies.reserve(0, false, now));
+            self.watching.taken_over = Some(self.replies.reserve(0, false));
         }
     }
 

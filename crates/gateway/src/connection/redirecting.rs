@@ -110,7 +110,7 @@ impl<S> Connection<S> {
             target.node = SidePort::UNLISTED.at(target.gateway);
         }
         let held = Held {
-            tag: self.replies.reserve(size_of_val(&footprint.keys[..]), false, came),
+            tag: self.replies.reserve(size_of_val(&footprint.keys[..]), false),
             slot: request.slot(),
             digest: digest(request),
             target,

@@ -46,7 +46,6 @@ enum Place {
         request_bytes: usize,
         is_read: bool,
         is_write: bool,
-        came: Time,
     },
     Ready {
         reply: Bytes,
@@ -157,8 +156,8 @@ impl Replies {
         self.read_window = FIRST_READS;
     }
 
-    pub fn reserve(&mut self, request_bytes: usize, is_read: bool, now: Time) -> Tag {
-        self.places.push_back(Place::Awaited { request_bytes, is_read, is_write: false, came: now });
+    pub fn reserve(&mut self, request_bytes: usize, is_read: bool) -> Tag {
+        self.places.push_back(Place::Awaited { request_bytes, is_read, is_write: false });
         self.awaited_reads += usize::from(is_read);
         self.awaited_bytes += request_bytes;
         self.next_tag() - 1
@@ -174,8 +173,8 @@ impl Replies {
     }
 
     /// No later request starts until this one is answered.
-    pub fn reserve_window(&mut self, now: Time) -> Tag {
-        self.reserve(WINDOW_BYTES, false, now)
+    pub fn reserve_window(&mut self) -> Tag {
+        self.reserve(WINDOW_BYTES, false)
     }
 
     pub fn is_joining(&self) -> bool {
@@ -199,7 +198,7 @@ impl Replies {
     }
 
     pub fn push(&mut self, reply: Bytes) {
-        let tag = self.reserve(0, false, Time::ZERO);
+        let tag = self.reserve(0, false);
         self.fill(tag, reply);
     }
 
@@ -272,15 +271,14 @@ impl Replies {
         }
     }
 
-    /// Returns when the request came.
-    pub fn fill(&mut self, tag: Tag, reply: Bytes) -> Time {
+    pub fn fill(&mut self, tag: Tag, reply: Bytes) {
         self.window = (self.window + 1).min(WINDOW_BYTES / 2 / reply.len().max(1)).clamp(1, WINDOW);
         let reply = self.joins.pass(tag, reply);
         self.ready_bytes += reply.len();
         self.open_scan.take_if(|(page, _)| *page == tag && reply.starts_with(LAST_PAGE));
         let may_drop = self.may_drop(tag);
         let place = &mut self.places[(tag - self.first_tag) as usize];
-        let Place::Awaited { request_bytes, is_read, came, .. } =
+        let Place::Awaited { request_bytes, is_read, .. } =
             std::mem::replace(place, Place::Ready { reply, may_drop })
         else {
             unreachable!("a request gets one reply");
@@ -289,7 +287,6 @@ impl Replies {
         self.awaited_reads -= usize::from(is_read);
         self.read_window = (self.read_window + usize::from(is_read)).min(READ_WINDOW);
         self.refill_output();
-        came
     }
 
     pub fn refill_output(&mut self) {
@@ -350,7 +347,7 @@ mod tests {
     #[test]
     fn replies_leave_in_the_order_of_their_requests() {
         let mut replies = Replies::default();
-        let [first, second] = [10, WINDOW_BYTES].map(|bytes| replies.reserve(bytes, false, Time::ZERO));
+        let [first, second] = [10, WINDOW_BYTES].map(|bytes| replies.reserve(bytes, false));
         assert!(!replies.is_window_open());
         replies.push("c".into());
         replies.fill(second, "b".into());
@@ -367,7 +364,7 @@ mod tests {
             for _round_trip in 0..12 {
                 tags.clear();
                 while replies.is_window_open() {
-                    tags.push(replies.reserve(300, is_read, Time::ZERO));
+                    tags.push(replies.reserve(300, is_read));
                 }
                 for &tag in tags.iter().rev() {
                     replies.fill(tag, "+OK\r\n".into());
@@ -423,7 +420,7 @@ mod tests {
     #[test]
     fn a_large_reply_closes_the_window() {
         let mut replies = Replies::default();
-        let [first, _] = [1, 1].map(|bytes| replies.reserve(bytes, false, Time::ZERO));
+        let [first, _] = [1, 1].map(|bytes| replies.reserve(bytes, false));
         replies.fill(first, vec![0; WINDOW_BYTES / 2].into());
         assert!(!replies.is_window_open() && replies.is_backed_up(2));
     }

@@ -82,13 +82,11 @@ impl<S: Socket> Connection<S> {
                 }
                 Some(_) if self.is_refusing() => self.push_refusal(backend),
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
-                Some(Step::Inspect(inspection)) => {
-                    backend.inspect(self.replies.reserve_window(now), inspection)
-                }
+                Some(Step::Inspect(inspection)) => backend.inspect(self.replies.reserve_window(), inspection),
                 // Its client has two masters, and may add their counts up.
                 Some(Step::CountKeys) if self.is_stopping_over() => self.replies.push(OLD_MAP.into()),
                 Some(Step::CountKeys) if self.may_count_twice(backend) => self.replies.push(OVERTAKEN.into()),
-                Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false, now)),
+                Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false)),
                 Some(Step::Run(mut request)) => {
                     match self.decide(&mut request, begins_a_send, backend, came, now) {
                         Gate::Open if request.needs_a_join() => {
@@ -163,7 +161,7 @@ impl<S: Socket> Connection<S> {
         let may_write = operation.may_write();
         self.has_sent_a_write |= may_write;
         self.hold.has_written |= may_write;
-        let tag = self.replies.reserve(operation.bytes(), operation.may_return_values(), now);
+        let tag = self.replies.reserve(operation.bytes(), operation.may_return_values());
         if may_write {
             self.replies.note_write(tag);
         }

@@ -139,8 +139,7 @@ impl<S> Connection<S> {
     ) {
         let ends = Vec::from_iter(lives.into_iter().map(|(strays, life)| (strays, now + life)));
         if ends.iter().any(|(_, end)| now < *end) {
-            self.first_tries =
-                Some(Box::new(FirstTries { place: self.replies.reserve(0, false, now), ends }));
+            self.first_tries = Some(Box::new(FirstTries { place: self.replies.reserve(0, false), ends }));
         }
     }
 

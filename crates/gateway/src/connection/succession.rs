@@ -190,11 +190,11 @@ impl<S> Connection<S> {
         self.needs_bytes = snapshot.unparsed.is_empty();
         if snapshot.has_run_requests {
             // It stands for those, and adds nothing to the output.
-            let tag = *self.last_run.insert(self.replies.reserve(0, false, now));
+            let tag = *self.last_run.insert(self.replies.reserve(0, false));
             self.replies.fill(tag, Bytes::new());
         }
         if let Some(age) = snapshot.scanned_ago {
-            let page = self.replies.reserve(0, false, now);
+            let page = self.replies.reserve(0, false);
             self.replies.fill(page, Bytes::new());
             self.replies.open_scan = Some((page, now.saturating_sub(age)));
         }

@@ -137,7 +137,7 @@ impl<S: Socket> Connection<S> {
             Err(error) => Gate::SendAway(error.clone()),
         };
         if let (Gate::Open, Ok(left)) = (&gate, left) {
-            self.take_watches_over(request, left, now);
+            self.take_watches_over(request, left);
         }
         gate
     }

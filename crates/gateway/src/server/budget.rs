@@ -294,7 +294,7 @@ mod tests {
             (0..16_384).for_each(|_| replies.push("+PONG".into()));
             replies.share = budget.window_share(1);
             while replies.is_window_open() {
-                replies.reserve(1, false, Time::ZERO);
+                replies.reserve(1, false);
             }
             let charge = Charge { requests: replies.open(), ..Charge::default() };
             budget.recharge(1, Charge::default(), charge);
