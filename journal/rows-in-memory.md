@@ -88,3 +88,15 @@ with "it went unnoticed", so none needed mending. Each also failed with just one
 | A row read from a spill file, a row in a mend, or a copy's row that waits for its pace | None | Not run |
 
 So no test is known to need the checks in the last two lines. The primary's overlay wasn't part of this trial.
+
+## A quicker hash
+
+`xxhash-rust` picks its instructions when it is compiled, and so uses SSE2. `twox-hash` gives the same values, and picks AVX2 when it runs. Rows, entries and cached blocks now use it. These are nanoseconds for bytes in the processor's cache, the best of 30 rounds:
+
+| Bytes | 100 | 330 | 4,096 | 8,192 |
+| --- | --- | --- | --- | --- |
+| `xxhash-rust` | 10 | 34 | 268 | 540 |
+| **`twox-hash`** | 11 | 27 | 138 | 263 |
+| CRC-64 by `crc-fast` | 71 | 95 | 200 | 304 |
+
+That halves the check of a block or a large value, and does little for small rows. The table of steps above wasn't measured again. Before the change, hashing long inputs took 1.9% of all processor time under pipelined reads of 256 B, and 2.7% under pipelined writes, the log's checksums included.

@@ -1,5 +1,7 @@
 # When the log syncs
 
+A member now also [batches while processors are short](batching-by-load.md), and no longer pauses during every sync.
+
 ## The problem
 
 Five loops decided when a member synced and napped: a nap by the sync's time, a nap by clients' mean wait, a least cycle from that wait, naps aligned to the next sync, and spacing by the disk's

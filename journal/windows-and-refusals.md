@@ -133,3 +133,18 @@ came on top. A request waits for a turn twice. So a slice is now 25 µs, a read 
 | **25 µs, 1 KiB, 32** | 0.95, 0.57, 0.92 | 1.53, 0.73, 0.70 | 1.79, 1.90, 2.03 |
 
 The worst ratio fell from 2.2 to 1.6, and no cost showed. But that is within the noise: with the flood at another gateway, one run went from 1.08 to 2.12. We chose by the turns' lengths.
+
+## A second attempt at small writes
+
+`overloaded_gateway_times_requests_out` **still fails.** Its pool opens 16,000 connections in a fifth of a second, on two processors, and gives each request 1 s. These are single runs of a release build on a busy machine, with the switches of `experiments/batching/waits-for-a-core.patch`:
+
+| Accepts in a turn | Window's floor, KiB | Overload begins | In time, of the peak | Late a second | Refused a second |
+| --- | --- | --- | --- | --- | --- |
+| 32, as shipped | 64 | At 1 s | 105% | 10,000 | Hardly any |
+| 1,024 | 64 | At 1 s | 20% and 9% | 15,000 | None |
+| 512 | 4 | At 0.3 s | 9% | 17,000 | Under 400 |
+
+In the second row, `perf` gave the gateways two thirds of both processors, or about 78 µs for each connection with its one request, most of it in the kernel. So the burst alone takes over half of the clients' second, with nothing served. Whoever times out connects again, and the state lasts.
+
+No window sees that wait, since it is spread over the queue for accepting, the greeting and the member. A rule that could work would date a first request from its connection, start nothing while that queue is old, and refuse at about 500 ms.
+It wasn't built. It would let a flood of connections stop the clients that have logged in, and would refuse a crowd that comes back after a failover. It also halves the wait that the manual allows before a refusal.
