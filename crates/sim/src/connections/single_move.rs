@@ -67,6 +67,7 @@ impl Move {
         self.hand_over_for(Purpose::Seal);
     }
 
+    #[cfg(test)]
     pub fn end_the_hand_over(&mut self) {
         self.hand_over = None;
         self.gateways[OLD].census(&Default::default(), self.now);
