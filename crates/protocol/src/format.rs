@@ -50,6 +50,9 @@ pub enum Feature {
 
     /// Tokens have the role `gateway`, and members take links from their holders.
     LocalGateways,
+
+    /// A session's raised generation has a row of its own, in a slot with many sessions.
+    RenewalRows,
 }
 
 impl Feature {

@@ -233,7 +233,8 @@ impl<S: Store, R> operation::Receipts for View<'_, S, R> {
 
     fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), ReadError> {
         let entry = (self.shard, self.last_index() + 1);
-        self.receipts = self.overlay.receipts.keep(&mut self.local.store, entry, (*stamp, turn), receipt)?;
+        let Local { store, features, .. } = &mut *self.local;
+        self.receipts = self.overlay.receipts.keep(store, entry, (*stamp, turn), receipt, features)?;
         self.overlay.made.push_back((entry.1, self.local.now));
         Ok(())
     }

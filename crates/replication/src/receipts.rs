@@ -9,7 +9,9 @@
 //!
 //! A gateway keeps raising its generation, so a seat whose generation is far behind a newcomer's has been unused for
 //! long. The newcomer takes it if the list is long, and otherwise gets a new one. The slot's *floor* then rises above
-//! the generation that left, so none of that session's requests is ever taken for a new one.
+//! the generation that left, so none of that session's requests is ever taken for a new one. Beyond a list's first page, a
+//! raised generation goes in a small *renewal* row, which is read with the seat's cells. With thousands of gateways, most
+//! writes would otherwise carry a page.
 //!
 //! A gateway has its bulky receipts dropped. If it falls silent, the primary drops them. It keeps the last number,
 //! since the gateway may only be frozen.
@@ -30,6 +32,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ebb_protocol::format::{Feature, Features};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Effect, receipt_rank};
 use ebb_protocol::operation::{MANY_RECEIPTS, RENEWAL_SECONDS, Recall, Receipt, Session, Stamp, Turn};
@@ -37,12 +40,14 @@ use ebb_protocol::store::{ReadError, Store};
 use ebb_protocol::{ShardId, Time};
 use rustc_hash::FxHashMap;
 
-use self::rows::{OK, PAGE_SEATS, Page, cell_key, decode_cell, encode_cell, page_key};
+use self::rows::{
+    OK, PAGE_SEATS, Page, cell_key, decode_cell, decode_renewal, encode_cell, page_key, renewal, renewal_key,
+};
 use crate::uncommitted::Uncommitted;
 
 /// A slot with fewer seats gives none of them away.
 pub const SESSIONS: usize = PAGE_SEATS;
-/// A gateway on each of 1,000 hosts, each restarted a few times in a row.
+/// A gateway on each of 2,000 machines, all restarted at once.
 const MOST_SESSIONS: usize = 4096;
 /// How far a generation is behind when its seat counts as unused.
 const UNUSED_SECONDS: u64 = 3 * RENEWAL_SECONDS;
@@ -120,7 +125,7 @@ struct List {
 }
 
 struct Seat {
-    /// With the highest generation that has run here.
+    /// With the highest generation that has run here. Until the cells are read, it may lack a renewal.
     session: Session,
     is_bulky: bool,
     heard: Time,
@@ -189,6 +194,7 @@ impl Receipts {
         (shard, index): (ShardId, u64),
         (Stamp { slot, session, .. }, turn): (Stamp, Turn),
         receipt: Option<&Receipt>,
+        features: &Features,
     ) -> Result<Vec<Effect>, ReadError> {
         let (mut rows, now) = (Vec::with_capacity(1), self.listened);
         let (list, mut stored) = self.open(store, (shard, slot), Some(turn))?;
@@ -203,6 +209,8 @@ impl Receipts {
         let count = cells.len();
         let place =
             cells.pop_front_if(|cell| is_answered(cell)).map_or(cells.len() as u32, |cell| cell.place);
+        // Most seats never have a second.
+        cells.reserve_exact(usize::from(cells.capacity() == 0));
         cells.push_back(Cell { place, number: turn.number, index });
         let ok = Receipt::Reply(Bytes::from_static(OK));
         let receipt = receipt.unwrap_or(&ok);
@@ -227,7 +235,11 @@ impl Receipts {
         if taken.session.id != session.id {
             list.floor = list.floor.max(taken.session.generation.saturating_add(1));
         }
-        if is_new || taken.session < session || (is_bulky && !taken.is_bulky) {
+        let must_list = is_new || (is_bulky && !taken.is_bulky);
+        if !must_list && taken.session < session && seat >= PAGE_SEATS && features.has(Feature::RenewalRows) {
+            taken.session = session;
+            rows.push(renewal(slot, seat, session));
+        } else if must_list || taken.session < session {
             taken.session = if known.is_some() { taken.session.max(session) } else { session };
             (taken.is_bulky, taken.heard) = (taken.is_bulky || is_bulky, now);
             rows.push(list.page_row(slot, seat / PAGE_SEATS));
@@ -331,10 +343,24 @@ impl List {
     /// A new seat, or one whose session is to leave.
     fn seat_for<S: Store>(&mut self, stored: &mut Stored<S>, newcomer: Session) -> Result<usize, ReadError> {
         let count = self.seats.len();
-        let lowest = (0..count).min_by_key(|&seat| self.seats[seat].session).filter(|&seat| {
-            let behind = newcomer.generation.saturating_sub(self.seats[seat].session.generation);
-            count >= MOST_SESSIONS || (count >= SESSIONS && behind > UNUSED_SECONDS)
-        });
+        let lowest = loop {
+            let Some(seat) = (0..count).min_by_key(|&seat| self.seats[seat].session) else { break None };
+            let is_unused = |seat: &Seat| {
+                count >= SESSIONS
+                    && newcomer.generation.saturating_sub(seat.session.generation) > UNUSED_SECONDS
+            };
+            let listed = self.seats[seat].session;
+            if count < MOST_SESSIONS && !is_unused(&self.seats[seat]) {
+                break None;
+            }
+            self.cells(stored, seat)?;
+            if self.seats[seat].session == listed || is_unused(&self.seats[seat]) {
+                break Some(seat);
+            } else if count < MOST_SESSIONS {
+                // Any number of others may have been renewed too, and each costs a read.
+                break None;
+            }
+        };
         if lowest.is_none() {
             // A list that `ebb recover` has given up leaves its cells behind, which must not pass for the newcomer's.
             let cells = Some(self.read_cells(stored, count)?);
@@ -354,7 +380,14 @@ impl List {
         seat: usize,
     ) -> Result<&mut VecDeque<Cell>, ReadError> {
         if self.seats[seat].cells.is_none() {
-            self.seats[seat].cells = Some(self.read_cells(stored, seat)?);
+            let renewed = stored.unless_lost(|stored| stored.renewal(seat))?;
+            // Without it the seat could leave too low a floor, so its cells go with it.
+            let is_lost = stored.has_given_up;
+            let cells = if is_lost { VecDeque::new() } else { self.read_cells(stored, seat)? };
+            self.is_restarted |= is_lost;
+            let Seat { session, cells: known, .. } = &mut self.seats[seat];
+            *session = renewed.filter(|it| it.id == session.id).map_or(*session, |it| it.max(*session));
+            *known = Some(cells);
         }
         Ok(self.seats[seat].cells.get_or_insert_default())
     }
@@ -408,6 +441,18 @@ impl<S: Store> Stored<'_, S> {
             (list.floor, pages) = (list.floor.max(floor), pages + 1);
         }
         Ok(list)
+    }
+
+    /// It may be that of an earlier session in the seat.
+    fn renewal(&mut self, seat: usize) -> Result<Option<Session>, ReadError> {
+        if seat < PAGE_SEATS {
+            return Ok(None);
+        }
+        let row = self.row(&renewal_key(self.slot, seat));
+        if row == Err(ReadError::Pending) {
+            let _ = self.cell(seat, 0);
+        }
+        row?.map(|row| decode_renewal(&row).ok_or_else(|| self.malformed())).transpose()
     }
 
     fn cells(&mut self, seat: usize) -> Result<VecDeque<Cell>, ReadError> {

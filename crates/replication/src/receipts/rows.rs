@@ -1,6 +1,7 @@
 //! How receipts are stored. All of it is part of the stored format.
 
 use bytes::{BufMut, Bytes};
+use ebb_protocol::log::Effect;
 use ebb_protocol::operation::{Receipt, Session};
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +11,8 @@ pub const PAGE_SEATS: usize = 64;
 const LIST: u8 = u8::MAX;
 /// Marks the first of two bytes that name a seat beyond the first page.
 const FAR_SEAT: u16 = 1 << 15;
+/// The same for such a seat's renewal.
+const RENEWAL: u16 = FAR_SEAT | 1 << 14;
 /// The reply to most writes, which is stored as one bit.
 pub const OK: &[u8] = b"+OK\r\n";
 
@@ -62,6 +65,19 @@ pub fn cell_key(slot: u16, seat: usize, place: u32) -> Bytes {
     }
 }
 
+pub fn renewal_key(slot: u16, seat: usize) -> Bytes {
+    key(slot, &(RENEWAL | seat as u16).to_be_bytes(), 0)
+}
+
+pub fn renewal(slot: u16, seat: usize, session: Session) -> Effect {
+    let stored = Bytes::from(postcard::to_stdvec(&session).expect("memory takes any session"));
+    Effect { key: renewal_key(slot, seat), value: Some(stored.into()) }
+}
+
+pub fn decode_renewal(stored: &[u8]) -> Option<Session> {
+    postcard::from_bytes(stored).ok()
+}
+
 /// The place goes without its leading zeros.
 fn key(slot: u16, seat: &[u8], place: u32) -> Bytes {
     let place = &place.to_be_bytes()[place.leading_zeros() as usize / 8..];
@@ -105,4 +121,8 @@ ebb_pins::pin! {
     "cells": [None, Some(Receipt::Reply("reply".into())), Some(Receipt::AsPreviewed(2)), Some(Receipt::NoRoom)]
         .map(|receipt| encode_cell(1, receipt.as_ref()))
         .concat();
+    "a renewal": {
+        let Effect { key, value } = renewal(1, 300, Session { generation: 2, id: 3 });
+        [key, value.unwrap().bytes].concat()
+    };
 }

@@ -9,6 +9,7 @@ const SHARD: ShardId = ShardId(0);
 struct Primary {
     store: MemoryStore,
     receipts: Receipts,
+    features: Features,
     now: Time,
 }
 
@@ -16,7 +17,7 @@ impl Primary {
     fn new() -> Self {
         let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
 
-        Self { store, receipts: Receipts::default(), now: Time::ZERO }
+        Self { store, receipts: Receipts::default(), features: Features::default(), now: Time::ZERO }
     }
 
     fn recall(&mut self, stamp: Stamp) -> Recall {
@@ -28,7 +29,8 @@ impl Primary {
         assert_eq!(self.recall(stamp), Recall::Due);
         let position = Position { epoch: 1, index: self.store.state(SHARD).log.last().index + 1 };
         let (entry, request) = ((SHARD, position.index), (stamp, stamp.turn.unwrap()));
-        let rows = self.receipts.keep(&mut self.store, entry, request, receipt.as_ref()).unwrap();
+        let rows =
+            self.receipts.keep(&mut self.store, entry, request, receipt.as_ref(), &self.features).unwrap();
         let entry = Entry::with_receipts(position, &[], None, &rows);
         self.store.append(SHARD, std::slice::from_ref(&entry));
         entry.size() - Entry::new(position, &[], None).size()
@@ -212,6 +214,70 @@ fn a_thousand_live_gateways_keep_their_receipts_among_many_dead_ones() {
         }
     }
     assert!(sizes[9] == sizes[7], "{sizes:?}");
+}
+
+#[test]
+fn two_thousand_gateways_renew_their_seats_in_a_few_bytes_once_an_upgrade_is_final() {
+    let bytes_of_a_renewal = |features| {
+        let mut primary = Primary { features, ..Primary::new() };
+        let mut round = |round| -> usize {
+            let session = |id: u64| Session { generation: (1 << 30) + round * RENEWAL_SECONDS, id: !id };
+            (0..2000).map(|id| primary.run(stamp_of(session(id), round, round), reply(OK))).sum()
+        };
+        round(1);
+        round(2) / 2000
+    };
+    let (before, after) =
+        (bytes_of_a_renewal(Features::unfinalized()), bytes_of_a_renewal(Features::default()));
+    assert!(before > 1000 && after < 80, "{before} and {after} bytes");
+}
+
+#[test]
+fn a_seat_that_was_renewed_is_kept_through_a_failover_and_leaves_a_floor_above_its_renewal() {
+    let (mut primary, gateways) = (Primary::new(), 0..3 * SESSIONS as u64);
+    let at = |generation, id, number| stamp_of(Session { generation, id }, number, number);
+    for (generation, number) in [(0, 1), (2 * UNUSED_SECONDS, 2)] {
+        gateways.clone().for_each(|id| _ = primary.run(at(generation, id, number), reply(OK)));
+    }
+    let last_write = |id| repeat(at(2 * UNUSED_SECONDS, id, 2));
+    for (wave, generation) in [(1, 2 * UNUSED_SECONDS), (2, 4 * UNUSED_SECONDS)] {
+        primary.fail_over();
+        (0..3 * SESSIONS as u64)
+            .for_each(|id| _ = primary.run(at(generation, 1000 * wave + id, 1), reply(OK)));
+        primary.fail_over();
+        let expected = match wave {
+            1 => Recall::Ran(reply(OK).unwrap()),
+            _ => Recall::Forgotten { newest: generation },
+        };
+        gateways.clone().for_each(|id| assert_eq!(primary.recall(last_write(id)), expected, "{id}"));
+    }
+}
+
+#[test]
+fn no_request_runs_twice_among_many_gateways_that_come_and_go_through_failovers() {
+    let mut draws = (0u64..).map(|count| ebb_protocol::slots::rank_of(&count.to_le_bytes()));
+    let mut draw = |limit: u64| draws.next().unwrap() % limit;
+    let (mut primary, mut last_writes) = (Primary::new(), std::collections::BTreeMap::<u64, Stamp>::new());
+    for now in 0..20_000 {
+        // About 300 are alive at a time.
+        let id = now / 20 + draw(300);
+        let number = last_writes.get(&id).map_or(1, |it| it.turn.unwrap().number + 1);
+        let write = stamp_of(Session { generation: now, id }, number, number);
+        if primary.recall(write) == Recall::Due {
+            primary.run(write, reply(OK));
+            last_writes.insert(id, write);
+        }
+        if draw(200) == 0 {
+            primary.fail_over();
+        }
+        if let Some((_, old)) = last_writes.range(draw(now / 20 + 300)..).next() {
+            let (recall, is_live) = (primary.recall(*old), now - old.session.generation <= UNUSED_SECONDS);
+            assert!(
+                matches!(recall, Recall::Ran(_)) || !is_live && recall != Recall::Due,
+                "{recall:?} at {now}"
+            );
+        }
+    }
 }
 
 #[test]
