@@ -16,6 +16,9 @@ const NO_PERMISSION: &[u8] = b"-NOPERM no user of this gateway's token may write
 /// Generations count seconds, so no clock comes near it. A slot whose floor had reached the very highest could forget no
 /// more sessions.
 const HIGHEST_GENERATION: u64 = 1 << 48;
+/// Both are far above any gateway's, and within what a receipt's row can hold.
+const HIGHEST_NUMBER: u64 = 1 << 60;
+const MOST_OPEN: u64 = 1 << 22;
 
 /// The sender on one link.
 pub struct Guest {
@@ -49,7 +52,13 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         mut forward: Forward<C>,
     ) -> Result<(), Malformed> {
         let (Forward { stamp, operation, .. }, now) = (&mut forward, self.node.now());
-        if stamp.session.generation > HIGHEST_GENERATION || operation.as_mut().is_some_and(|it| !it.vet()) {
+        let is_too_far = |turn: Turn| {
+            turn.number > HIGHEST_NUMBER || turn.number.saturating_sub(turn.oldest_open) > MOST_OPEN
+        };
+        if stamp.session.generation > HIGHEST_GENERATION
+            || stamp.turn.is_some_and(is_too_far)
+            || operation.as_mut().is_some_and(|it| !it.vet())
+        {
             return Err(Malformed);
         }
         stamp.session.id = guest.bind(stamp.session.id);
