@@ -137,6 +137,7 @@ fn each_role_opens_its_own_routes_and_a_revoked_or_expired_token_none() {
     eventually("the token to expire", || (!ebb.ok("get tokens").contains("a-guest")).then_some(()));
     let (tokens, revoked) = (ROLES.map(|role| create(role, role)), create("leaver", "admin"));
     ebb.ok("token revoke a-leaver");
+    let gateways = create("gateway", "gateway --cluster db --user default");
     let routes = routes();
     // A handler may answer 403 too, so the audit tells who turned a request away.
     let denials = || ebb.list("audit").iter().filter(|row| row["outcome"] == "denied").count();
@@ -146,7 +147,8 @@ fn each_role_opens_its_own_routes_and_a_revoked_or_expired_token_none() {
         let mut expected = denials();
         for &(method, path, least) in &routes {
             let first = ROLES.iter().position(|role| *role == least).unwrap_or(ROLES.len());
-            for token in tokens[..first].iter().chain([&revoked, &expired]) {
+            let lowest = (least != "join").then_some(&gateways);
+            for token in tokens[..first].iter().chain([&revoked, &expired]).chain(lowest) {
                 assert_eq!(door.status(method, path, &token.token, false), 403, "{method} {path} at {row}");
                 expected += 1;
             }

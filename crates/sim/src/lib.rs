@@ -11,6 +11,7 @@ mod clients;
 pub mod connections;
 pub mod controllers;
 pub mod creation;
+mod crowd;
 mod cuts;
 mod dead_machine;
 mod environment;
@@ -37,6 +38,7 @@ mod verdict;
 mod world;
 
 pub use aftermath::aftermath;
+pub use crowd::crowd;
 pub use dead_machine::dead_machine;
 pub use large_replies::large_replies;
 pub use old_quorum::old_quorum;

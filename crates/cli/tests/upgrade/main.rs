@@ -88,8 +88,13 @@ fn open_and_finish(archive: &str, age: Age, members: usize) {
         || ["status", "status db", "status -o json"].map(|line| ebb.ok(line).contains("is not finalized"));
     assert_eq!(warns(), [age == Age::Current; 3]);
     if age == Age::Current {
+        let create = "token create app --role gateway --cluster db --user default";
+        for line in [create, "gateway db --listen 127.0.0.1:0"] {
+            assert!(ebb.fails(3, line).contains("`ebb upgrade --finalize` first"), "{line}");
+        }
         ebb.ok("upgrade --finalize");
         assert_eq!(warns(), [false; 3]);
+        ebb.ok(create);
     }
 
     ebb.finish_shrink(is_protected);

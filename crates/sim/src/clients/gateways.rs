@@ -1,11 +1,12 @@
 //! Gateways: the shipped forwarding core, and stand-ins for its links and its copy of the map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use ebb_gateway::forward::{ClientId, Forwarder, Reply, Shell, Tag};
 use ebb_gateway::wire::{Answer, Forward};
 use ebb_member::core::LinkId;
+use ebb_protocol::guests::TokenId;
 use ebb_protocol::operation::Session;
 use ebb_protocol::{BootId, MemberId, ShardId, Time};
 use rand::Rng;
@@ -14,6 +15,7 @@ use tracing::{debug, trace};
 use crate::clients::Access;
 use crate::environment::{HostId, Site};
 use crate::member::{Input, LinkInput};
+use crate::verdict::require;
 use crate::world::{Event, World};
 
 pub type GatewayId = u64;
@@ -52,9 +54,17 @@ pub struct Gateways {
     copies: Rc<()>,
     /// The replies that members have previewed, by their digests.
     pub previews: BTreeMap<u64, bytes::Bytes>,
+    /// Those that have only a token, whatever their ids.
+    pub crowd: BTreeSet<GatewayId>,
 }
 
 impl Gateways {
+    /// That of a link's gateway, if that is a guest. One in four is.
+    pub fn token_on(&self, link: LinkId) -> Option<TokenId> {
+        let gateway = self.links[&link].gateway;
+        (gateway.is_multiple_of(4) || self.crowd.contains(&gateway)).then_some(TokenId(gateway % 3))
+    }
+
     pub fn have_copies_under_way(&self) -> bool {
         Rc::strong_count(&self.copies) > 1
     }
@@ -249,6 +259,12 @@ impl World {
                     self.send_on(link, LinkInput::Request(Box::new(forward), self.gateways.copies.clone()));
                 }
                 Action::Reply(client, tag, reply) => {
+                    let may_fail = !self.gateways.crowd.contains(&id);
+                    require!(
+                        Convergence,
+                        may_fail || matches!(reply, Reply::Done(_)),
+                        "one of a crowd got {reply:?}"
+                    );
                     if reply == Reply::Uncertain {
                         self.checks.history.note_given_up(tag, self.checks.logs.has_run(tag));
                     }

@@ -3,8 +3,9 @@
 use std::rc::Rc;
 
 use ebb_gateway::wire::{Answer, Forward, Verdict};
-use ebb_member::core::LinkId;
+use ebb_member::core::{Guest, LinkId};
 use ebb_protocol::MemberId;
+use ebb_protocol::guests::{GuestKeys, Rights};
 
 use super::Input;
 use crate::clients::{Access, Seen};
@@ -25,6 +26,7 @@ pub enum LinkInput {
 
 impl World {
     pub(super) fn take_from_link(&mut self, id: MemberId, link: LinkId, input: LinkInput) {
+        let guest = self.gateways.token_on(link);
         let (process, env) = self.running(id);
         match input {
             LinkInput::Request(forward, token) => {
@@ -37,7 +39,13 @@ impl World {
                 process.owed.insert((link, copy.request, copy.copy), Some(token));
                 // Answers leave at once here, and the member counts them as unsent until it is told so.
                 process.node.note_unsent(link, 0);
-                process.node.take(link, *forward);
+                match guest.map(|token| Guest::new(GuestKeys::new("key"), token)) {
+                    Some(mut guest) => {
+                        let taken = process.node.take_from_guest(link, (&mut guest, Rights::Write), *forward);
+                        require!(Invariant, taken.is_ok(), "member {id} calls {copy:?} malformed");
+                    }
+                    None => process.node.take(link, *forward),
+                }
             }
             LinkInput::ReadsDone => process.node.store_mut().finish_reads(),
             LinkInput::Closed => {

@@ -4,6 +4,7 @@ mod connections;
 mod control;
 mod controllers;
 mod creation;
+mod crowd;
 mod cuts;
 mod damage;
 mod dead_machine;
