@@ -45,7 +45,7 @@ The dangerous case is a late first copy from a session that has been dropped: it
 
 A session's rank begins as the time of day, only so that dead processes go first. A gateway that is refused takes a higher rank and goes on.
 It says `UNCERTAIN` only for a write that was in doubt at that moment. More than 64 gateways writing to one slot, as `proxy` clients on that many hosts
-would, make each other take that extra round trip.
+would, make each other take that extra round trip. The list [has since grown](bugs/hot-key-at-many-gateways.md), and [renews seats cheaply](local-gateways.md#receipts-for-2000-gateways).
 
 ## Refusals
 
