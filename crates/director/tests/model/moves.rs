@@ -121,6 +121,8 @@ fn newcomers_on_one_machine_get_equal_shares_though_their_sources_differ() {
         cluster.member(member).slow_to_send = Some(rate * MIB);
     }
     let newcomers = cluster.grow(&[5; 5]);
+    // A fifth of the shards are only on the three slow members, which need 200 s for those.
+    cluster.run_for(seconds(50));
     cluster.settle();
     let share = 3 * cluster.sizes.iter().sum::<u64>() / 30;
     let least = newcomers.iter().map(|member| cluster.bytes_on(&[*member].into())).min().unwrap();
