@@ -163,10 +163,16 @@ impl Situation<'_> {
     /// comparison that is to show that. Clients don't wait for one behind a slow replica.
     pub fn may_double_wrong_rows(&self, learner: MemberId) -> bool {
         let is_quick = self.full_replicas().all(|it| !self.is_sidelined(it));
-        self.unconfirmed_copies().next().is_some() && is_quick
-            || self.is_odd(learner)
-                && self.copies_of_sources().any(|copy| copy.to == learner && self.is_odd(copy.from))
-                && self.full_replicas().any(|it| !self.home.contains(&it) && !self.is_odd(it))
+        self.unconfirmed_copies().next().is_some() && is_quick || self.is_odd_learner(learner)
+    }
+
+    /// Whether it has taken rows that differ, and could take a right replica's place. It waits until a person replaces it.
+    pub fn is_odd_learner(&self, member: MemberId) -> bool {
+        self.compares_sources()
+            && self.is_odd(member)
+            && self.replica(member).is_none()
+            && self.record.copies.iter().any(|copy| copy.to == member)
+            && self.full_replicas().any(|it| !self.home.contains(&it) && !self.is_odd(it))
     }
 
     /// Whether another replica or learner has its rows from the same origin.

@@ -229,12 +229,14 @@ impl Director {
                 }
             }
             ShardNews::Compared { round, odd } if active.is_some() => {
-                let odd = self.facts.view(map).situation(shard).doubted(odd);
+                let mut odd = self.facts.view(map).situation(shard).doubted(odd);
                 if self.facts.view(map).situation(shard).is_settled_by(&odd) {
                     self.end_choices(map, shard, |_| true);
                 }
                 let situation = self.facts.view(map).situation(shard);
                 let wrong = Vec::from_iter(situation.copies_of_sources().filter(|it| odd.contains(&it.from)));
+                // Or a round would end the alarm, and the move would wait in silence.
+                odd.extend(record.copies.iter().map(|it| it.to).filter(|it| situation.is_odd_learner(*it)));
                 self.proposer.push(Step::Compared { round, shard, odd });
                 // So that they share their sources' verdict.
                 wrong.into_iter().for_each(|copy| self.proposer.push(Step::Sourced(shard, copy)));

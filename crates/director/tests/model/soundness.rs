@@ -114,6 +114,30 @@ fn a_copy_of_an_odd_source_takes_no_right_replicas_place_and_a_person_can_end_th
 }
 
 #[test]
+fn an_odd_learner_is_named_for_as_long_as_a_move_waits_for_it() {
+    let mut named_later = 0;
+    for odd in 1..3 {
+        let (mut cluster, members) = with_odd_replica(&[3; 3], odd);
+        [0, 3 - odd].into_iter().for_each(|place| mute(&mut cluster, members[place]));
+        let mut leavers = BTreeSet::from([members[0]]);
+        cluster.exclude(&leavers);
+        cluster.run_for(seconds(200));
+        members.iter().for_each(|member| cluster.member(*member).slow_to_send = None);
+        leavers.insert(members[odd]);
+        for _ in 0..2 {
+            cluster.exclude(&leavers);
+            cluster.run_for(seconds(60));
+            assert_eq!(wrong_replicas(&mut cluster), 0);
+            let named = compare(&mut cluster);
+            named_later += named.len();
+            leavers.extend(named);
+        }
+        assert!(is_proved(&mut cluster, members[0]), "{odd}");
+    }
+    assert!(named_later > 0);
+}
+
+#[test]
 fn a_copy_from_another_source_needs_no_comparison_once_it_has_joined() {
     for leaving in 1..=3 {
         let mut cluster = Cluster::new(&[2; 3], 1, MIB);
