@@ -60,7 +60,7 @@ async fn answer(
     let (mut reader, mut writer) = endpoint.framed(peer.member, stream);
     loop {
         if peer.channel == Channel::Map {
-            reader.next::<Question>().await?;
+            let question = reader.next::<Question>().await?;
             let address = Some(*mapped.borrow());
             let member = MemberView {
                 id: MEMBER,
@@ -76,9 +76,11 @@ async fn answer(
                 primaries: vec![Some(MEMBER)],
                 members: vec![member],
             };
-            writer
-                .send(&News { lineage: 0, is_cut_off: false, view: Some(View::default().advance_to(view)) })
-                .await?;
+            let news = News { lineage: 0, is_cut_off: false, view: Some(View::default().advance_to(view)) };
+            match question {
+                Question::MapAndClients => writer.send(&(news, None::<()>)).await?,
+                _ => writer.send(&news).await?,
+            }
         } else {
             let Forward::<Request> { id, .. } = reader.next().await?;
             let verdict = match *in_charge.borrow() == myself {
