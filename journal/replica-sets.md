@@ -73,7 +73,10 @@ Members that join later form cells of their own, and leave whole. A cluster that
 | A zone's repair, at 50 GB a member | 245; 800 sets | 240; 789 sets |
 | One receiver at 40 MB/s, at 9 GB a member | 50; 456 sets | 53; 60 sets |
 
-The plan has 36 sets. The other 24 are spent on late receivers, inside their cells where that helps.
+On real processes, 90 to 54 took 60 sets to 36, and 15 to 10 sent 5% of its bytes across zones. On the rig (`links --members 20 --large-shards 0 --data 300MB --shards 128 --retire 0`,
+one run of a debug build), 15 sets became 8.
+
+In the simulator the plan has 36 sets. The other 24 are spent on late receivers, inside their cells where that helps.
 
 - **Named hosts on uneven machines drain more slowly.** A receiver has one or two sources, and no set is left to relieve it. With no limit on sets for receivers that are far behind, the two
   uneven rows took 817 s with 201 sets, and 1,030 s with 299. We chose the sets, since a drain ends and they stay. `experiments/drain/sets-for-late-receivers.patch` has the other choice.

@@ -95,3 +95,14 @@ fn a_dead_members_replacement_gathers_the_shards_that_its_repair_scattered() {
     cluster.settle();
     assert!(sets(&cluster).len() == 20 && cluster.skew().0 <= 1.1, "{} sets", sets(&cluster).len());
 }
+
+#[test]
+fn receivers_of_uneven_speeds_leave_no_more_sets_than_there_were() {
+    let mut cluster = Cluster::new(&[6; 5], 512, 128 * MIB);
+    for (member, mebibytes) in cluster.ids().into_iter().zip([55, 150, 90, 120, 70].into_iter().cycle()) {
+        cluster.member(member).slow_disk = Some(mebibytes * MIB);
+    }
+    cluster.exclude(&cluster.pick(&[2, 2, 2, 3, 3]));
+    cluster.settle();
+    assert!(sets(&cluster).len() <= 20, "{} sets", sets(&cluster).len());
+}
