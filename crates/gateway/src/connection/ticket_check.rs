@@ -213,7 +213,7 @@ impl<S> Connection<S> {
             Way::Stopover { has_been_here: true }
         } else if self.ticket_check.is_marked && self.may_mark_its_resends() {
             Way::Marked
-        } else if !self.is_nameless() && !(library.is_pooled || library.resends_in_any_order) {
+        } else if !(self.is_nameless() || library.is_pooled || library.resends_in_any_order) {
             Way::Doubtful
         } else {
             Way::Plain
