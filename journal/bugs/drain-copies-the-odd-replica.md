@@ -20,6 +20,8 @@ Another source is now taken if the replaced one is sidelined, fails, or is measu
 **Later.** In those cases a right copy could still be destroyed, and if both were, nothing showed it. So a shard with twins is now compared as soon as it has three live copies. Until then its leavers pass no proof,
 and a planned move copies only from the replica that it replaces, if that is fit to send. Each repair then costs a reading of all three replicas, for which a removal waits. That wasn't timed on large shards.
 
+From format 3, a planned move's source is [compared beside the copy](../comparing-beside-copies.md) instead.
+
 **A survivor judges itself.** If both right replicas fail before that comparison ends, all three copies come from the odd one, and agree. So they can if both are moved at once while too slow to send.
 With both away, the survivor's files pass every check whether its rows are right or wrong. Refusing to copy it would leave every shard that loses two replicas at one copy.
 If the two return, they could be caught up and compared before they free their copies. That needs the log of their whole absence, which is given up once the shard is whole, and it wasn't built.
