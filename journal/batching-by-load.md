@@ -7,7 +7,7 @@ Over half of that was the kernel's: 21% sends, 8% receives, and 17% waking and s
 
 The targets were half the packets and time under load, no slower lone write, and more of Valkey's rate.
 
-Figures are from [`cost.py`](../experiments/batching/README.md), on virtual machines with 32 AMD EPYC processors, in release builds without LTO. Unless it says otherwise, a row has 15 members with a network namespace and a tmpfs each, and 30,000 checked requests a second on
+Figures are from [`request_cost.py`](../experiments/batching/README.md), on virtual machines with 32 AMD EPYC processors, in release builds without LTO. Unless it says otherwise, a row has 15 members with a network namespace and a tmpfs each, and 30,000 checked requests a second on
 64 connections, all held to 16 processors. **Each cell is one step of 4 s.** Three such machines were tried, and a host withheld up to 19 processors for minutes at a time. Rows from those times are left out, or say so.
 
 ## What a pause buys

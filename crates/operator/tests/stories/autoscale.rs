@@ -65,7 +65,8 @@ fn it_shrinks_through_the_ledger_in_the_first_window_after_a_low_day_and_gives_w
 
 #[test]
 fn nothing_but_a_whole_day_of_health_counts_as_low_use() {
-    let mishaps: [(fn(&mut Model), fn(&mut Model)); 5] = [
+    type Act = fn(&mut Model);
+    let mishaps: [(Act, Act); 5] = [
         (|model| model.skip(HOUR), |_| {}),
         (|model| model.measured.is_reachable = false, |model| model.measured.is_reachable = true),
         (|model| model.frozen = model.voters(), |model| model.frozen.clear()),
