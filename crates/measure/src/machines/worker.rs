@@ -11,7 +11,7 @@ use ebb::output::note;
 use ebb_check::{Bench, Distribution, Report, Workload};
 use serde::{Deserialize, Serialize};
 
-use super::crowd::Crowd;
+use super::crowd::{Crowd, RunningGateway};
 use super::gauge::Reading;
 use super::plain_copy::{self, Source};
 
@@ -88,6 +88,7 @@ struct Run<'a> {
     bulk: Vec<Bench>,
     /// One for each address.
     load: Vec<Bench>,
+    gateway: Option<RunningGateway>,
     source: Option<Source>,
 }
 
@@ -105,7 +106,8 @@ pub fn run(options: &Options) -> ! {
 
 fn serve(options: &Options, mut stream: &TcpStream) -> Result<()> {
     let own_address = SocketAddr::new(stream.local_addr()?.ip(), options.port);
-    let mut run = Run { options, own_address, bulk: Vec::new(), load: Vec::new(), source: None };
+    let mut run =
+        Run { options, own_address, bulk: Vec::new(), load: Vec::new(), gateway: None, source: None };
     writeln!(
         stream,
         "{}",
@@ -132,7 +134,7 @@ impl Run<'_> {
                 Some(Reply::Loaded)
             }
             Request::Connect(crowd) => {
-                self.load = crowd.connect(self.options.sources)?;
+                (self.load, self.gateway) = crowd.connect(self.options.sources)?;
                 Some(Reply::Loaded)
             }
             Request::Gauge => Some(Reply::Gauged(Reading::take()?)),
@@ -153,7 +155,9 @@ impl Run<'_> {
                         bulk: self.bulk.drain(..).map(|bulk| bulk.finish()).collect::<Result<_>>()?,
                     })
                 };
-                Some(Reply::Finished(self.load.drain(..).map(&mut results).collect::<Result<_>>()?))
+                let results = self.load.drain(..).map(&mut results).collect::<Result<_>>()?;
+                self.gateway = None;
+                Some(Reply::Finished(results))
             }
             Request::Offer { pieces } => {
                 let source = self.source.insert(Source::start(&self.options.dir, self.own_address, pieces)?);

@@ -8,9 +8,6 @@ use crate::machines::figures::windows;
 use crate::machines::gauge::Work;
 use crate::machines::worker::Results;
 
-/// How many times the first route's latency the others may have.
-const TARGET: f64 = 2.0;
-
 const COLUMNS: [(&str, &str); 13] = [
     ("write p50", "ms"),
     ("write p99", "ms"),
@@ -68,9 +65,12 @@ impl fmt::Display for Turn {
     }
 }
 
-/// The median of each column, the worst p99, and the latencies over those of the `baseline`.
-pub fn of_route(name: &str, turns: &[Turn], baseline: Option<&[Turn]>) -> Vec<Figure> {
-    let all = |turns: &[Turn], column: usize| Vec::from_iter(turns.iter().map(|turn| turn.0[column]));
+fn all(turns: &[Turn], column: usize) -> Vec<f64> {
+    turns.iter().map(|turn| turn.0[column]).collect()
+}
+
+/// The median of each column, and the worst p99.
+pub fn of_route(name: &str, turns: &[Turn]) -> Vec<Figure> {
     let figure = |(column, (what, unit)): (usize, (&str, &'static str))| {
         let (name, values) = (format!("{name}: {what}"), all(turns, column));
         match FAULTS.contains(&column) {
@@ -80,12 +80,14 @@ pub fn of_route(name: &str, turns: &[Turn], baseline: Option<&[Turn]>) -> Vec<Fi
     };
     let mut figures = Vec::from_iter(COLUMNS.into_iter().enumerate().map(figure));
     figures.insert(2, Figure::new(format!("{name}: write p99, worst turn"), slowest(&all(turns, 1)), "ms"));
-    for (column, baseline) in baseline.into_iter().flat_map(|it| [(0, it), (1, it)]) {
-        let ratio = median(all(turns, column)) / median(all(baseline, column));
-        figures.push(
-            Figure::new(format!("{name}: {} over the first route's", COLUMNS[column].0), ratio, "")
-                .at_most(TARGET),
-        );
-    }
     figures
+}
+
+/// Of the writes' latencies.
+pub fn of_ratios(name: &str, turns: &[Turn], first: &[Turn], target: f64) -> [Figure; 2] {
+    [0, 1].map(|column| {
+        let ratio = median(all(turns, column)) / median(all(first, column));
+        Figure::new(format!("{name}: {} over the first route's", COLUMNS[column].0), ratio, "")
+            .at_most(target)
+    })
 }

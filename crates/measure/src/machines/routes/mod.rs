@@ -7,7 +7,7 @@ mod options;
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use ebb::output::note;
 use ebb_check::{Pace, Workload};
 use itertools::iproduct;
@@ -16,7 +16,7 @@ use tokio::time::sleep;
 use self::figures::Turn;
 pub use self::options::{Options, Route};
 use super::command::{Ebb, NAME};
-use super::crowd::Crowd;
+use super::crowd::{Crowd, LocalGateway};
 use super::worker::Request;
 use super::workers::Workers;
 use super::{clients, gauge};
@@ -27,6 +27,16 @@ const KEYS: u64 = 200_000;
 const COUNTERS: u64 = 2000;
 /// Stock clients load maps seldom, and a crowd's logins would be a load of their own.
 const RELOAD_MAP_EVERY: Duration = Duration::from_secs(30);
+/// How many times the first route's latency the others may have.
+const TARGET: f64 = 2.0;
+const LOCAL_TARGET: f64 = 1.2;
+
+/// How the load reaches a route's cluster.
+struct Way {
+    name: String,
+    ebb: Ebb,
+    gateway: Option<LocalGateway>,
+}
 
 /// On machines whose hosts have joined each route's orchestrator.
 pub async fn run(options: &Options, routes: &[Route], listen: std::net::SocketAddr) -> Result<Vec<Figure>> {
@@ -43,27 +53,51 @@ pub(super) async fn alternate(
         note(&format!("Creating a cluster for the route {}", route.name));
         route.ebb().create(&format!("members: {}, {}", options.members, options.spec)).await?;
     }
+    let mut ways =
+        Vec::from_iter(routes.iter().map(|it| Way { name: it.name.clone(), ebb: it.ebb(), gateway: None }));
+    if let Some(route) = routes.last().filter(|_| options.local) {
+        let (name, gateway) = (format!("{} locally", route.name), Some(local_gateway(route).await?));
+        ways.push(Way { name, ebb: route.ebb(), gateway });
+    }
     let mut figures = Vec::new();
     for (&addresses, &connections) in iproduct!(&options.addresses, &options.connections) {
         let shape = format!("{addresses} x {connections}");
-        let mut turns = Vec::from_iter(routes.iter().map(|_| Vec::new()));
+        let mut turns = Vec::from_iter(ways.iter().map(|_| Vec::new()));
         for round in 0..options.rounds {
-            for (route, turns) in routes.iter().zip(&mut turns) {
+            for (way, turns) in ways.iter().zip(&mut turns) {
                 let load = options.load(addresses, connections, round);
-                let turn = take_turn(&route.ebb(), workers, options, addresses, load).await?;
-                note(&format!("{shape}, {}: {turn}", route.name));
+                let turn = take_turn(way, workers, options, addresses, load).await?;
+                note(&format!("{shape}, {}: {turn}", way.name));
                 turns.push(turn);
             }
         }
-        for (route, own) in routes.iter().zip(&turns) {
-            let baseline = (route.name != routes[0].name).then(|| &turns[0][..]);
-            figures.extend(figures::of_route(&format!("{shape}, {}", route.name), own, baseline));
+        for (number, (way, own)) in ways.iter().zip(&turns).enumerate() {
+            let name = format!("{shape}, {}", way.name);
+            figures.extend(figures::of_route(&name, own));
+            let target = if way.gateway.is_some() { LOCAL_TARGET } else { TARGET };
+            figures.extend(
+                (number > 0).then(|| figures::of_ratios(&name, own, &turns[0], target)).into_iter().flatten(),
+            );
         }
     }
     for route in routes {
         route.ebb().run(&format!("delete cluster {NAME} --destroy-data {NAME}")).await?;
     }
     Ok(figures)
+}
+
+async fn local_gateway(route: &Route) -> Result<LocalGateway> {
+    let home = route.home.clone().or_else(|| std::env::var_os("EBB_HOME").map(Into::into));
+    let file = home.context("--local needs the route's home, or EBB_HOME")?.join("orchestrator/address");
+    let address =
+        std::fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    let name = format!("{NAME}-{:08x}", rand::random::<u32>());
+    let line = format!("token create {name} --role gateway --cluster {NAME} --user default");
+    Ok(LocalGateway {
+        program: route.program.clone(),
+        orchestrator: format!("https://{}", address.trim()),
+        token: route.ebb().run(&line).await?,
+    })
 }
 
 impl Options {
@@ -84,7 +118,7 @@ impl Options {
 }
 
 async fn take_turn(
-    ebb: &Ebb,
+    Way { ebb, gateway, .. }: &Way,
     workers: &mut Workers,
     options: &Options,
     addresses: u32,
@@ -94,7 +128,9 @@ async fn take_turn(
     let crowd = |worker: u64| {
         let addresses = (u64::from(addresses) + count - 1 - worker) / count;
         let load = Workload { seed: load.seed + (worker << 16), ..load.clone() };
-        Request::Connect(Crowd { url: url.clone(), addresses: addresses as u32, load }.into())
+        Request::Connect(
+            Crowd { url: url.clone(), addresses: addresses as u32, gateway: gateway.clone(), load }.into(),
+        )
     };
     workers.ask_clients(crowd).await?;
     workers.tell_clients(Request::Start("warm-up".into())).await?;

@@ -16,6 +16,9 @@ pub struct Options {
     /// [default: --ebb]
     #[arg(long = "route", value_name = "NAME=EBB[,HOME]")]
     routes: Vec<Route>,
+    /// Also measure the last route through `ebb gateway` on each worker's machine, which needs its program at the same path
+    #[arg(long)]
+    pub(super) local: bool,
     /// Where the workers of separate machines connect. Without it, machines are made on this one, which needs root
     #[arg(long, value_name = "IP:PORT")]
     pub listen: Option<SocketAddr>,
