@@ -1,6 +1,6 @@
 # One gateway for each client
 
-This replaces the parts of [gateway.md](gateway.md) on maps, scans and the wait of a client with no name.
+This replaces the parts of [gateway.md](gateway.md) on maps, scans and the wait of a client with no name. [A table](placing-clients.md) has since taken over from the hash in choosing a gateway.
 
 ## The problem
 

@@ -11,6 +11,7 @@ The counts are printed even if the run ends early.
 
 SEED, ROUNDS, COPIES (of each client), CLIENTS, WAYS, CAUSES and STATES may be set, and more than 5 rounds need a longer TIMEOUT.
 The cause `overload` is run only if CAUSES names it, and no other: a busier address at their gateway has the table move the clients.
+A round in which it doesn't, as when the two loads differ too much, fails the run.
 LINK, such as "delay 1ms rate 100mbit", slows every link. RATE, such as "30mbit", does so in a kernel without netem.
 With TLS=1 the clients use rediss://.
 """
@@ -133,11 +134,12 @@ with Lab() as lab, contextlib.ExitStack() as ending:
     for cause, state in itertools.islice(itertools.cycle(rounds), ROUNDS):
         time.sleep(choices.random())
         if cause == "overload":
-            gateway = gateway_of("127.0.0.1", lab.url)
-            with flood(homes[gateway], gateway, lab.url, 200):
-                # A rebalance waits this long after the last move.
-                time.sleep(21)
-                with moving(cause, state):
+            # A rebalance waits this long after the last move.
+            time.sleep(21)
+            gateway, rows = gateway_of("127.0.0.1", lab.url), lab.json("clients", "db", "--by-address")
+            with flood(homes[gateway], gateway, lab.url, 1.6 * rows[0]["requestsPerSecond"]):
+                time.sleep(6)
+                with moving(cause, "busy"):
                     lab.ebb("rebalance", "db")
                     lab.expect(lab.until(lambda was=gateway: gateway_of("127.0.0.1", lab.url) != was, 10), "they move")
                     time.sleep(4)

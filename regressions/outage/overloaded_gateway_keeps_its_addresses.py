@@ -36,7 +36,7 @@ with Lab() as lab:
 
     replies, stop = [], threading.Event()
     (counter := threading.Thread(target=count, daemon=True)).start()
-    with flood(neighbour, homes[neighbour], url, 10):
+    with flood(neighbour, homes[neighbour], url, 1000):
         began = time.monotonic()
         has_moved = lab.until(lambda: gateway_of("127.0.0.1", url) != first, 25 if is_control else 60, 0.5)
         lab.expect(bool(has_moved) != is_control, "the address is handed on only if it shares an overloaded gateway")

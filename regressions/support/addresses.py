@@ -3,6 +3,8 @@
 import contextlib
 import socket
 import threading
+import time
+from collections.abc import Iterator
 
 from harness import Client, Link
 
@@ -31,14 +33,17 @@ def all_gateways(url: str) -> list[Node]:
 
 
 @contextlib.contextmanager
-def flood(source: str, node: Node, url: str, reads_each_10_ms: int):
+def flood(source: str, node: Node, url: str, reads_a_second: float) -> Iterator[None]:
     stop, link = threading.Event(), LinkFrom(source, node, url)
 
     def read() -> None:
+        began, sent = time.monotonic(), 0
         while not stop.wait(0.01):
-            link.send([("GET", "flood")] * reads_each_10_ms)
-            for _ in range(reads_each_10_ms):
-                link.read()
+            due = min(int((time.monotonic() - began) * reads_a_second) - sent, 10_000)
+            link.socket.sendall(b"*2\r\n$3\r\nGET\r\n$5\r\nflood\r\n" * due)
+            for _ in range(due):
+                link.file.readline()
+            sent += due
 
     (thread := threading.Thread(target=read, daemon=True)).start()
     try:

@@ -122,9 +122,14 @@ impl Bench {
         self.shared.meter().distributions()
     }
 
+    /// Ends the load, and returns at once.
+    pub fn stop_sending(&self) {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+    }
+
     /// Ends the load, and waits for the requests that are still open.
     pub fn stop(&self) {
-        self.shared.stopping.store(true, Ordering::Relaxed);
+        self.stop_sending();
         let mut crew = self.crew.lock().unwrap();
         crew.join();
         self.shared.meter().end_stage(self.shared.now());

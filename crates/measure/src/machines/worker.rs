@@ -147,7 +147,7 @@ impl Run<'_> {
                 None
             }
             Request::Finish => {
-                self.load.iter().for_each(Bench::stop);
+                self.load.iter().for_each(Bench::stop_sending);
                 let mut results = |load: Bench| {
                     Ok(Results {
                         load: load.finish()?,
