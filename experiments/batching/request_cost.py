@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Packets, processor time and latency for each request, on a cluster of one member a host.
 
-usage: EBB_BIN=... cost.py apart|together MEMBERS STEP...
+usage: EBB_BIN=... request_cost.py apart|together MEMBERS STEP...
 
 With `apart`, each host has a network namespace and a tmpfs of its own. With `together`, all share the disk of $TMPDIR.
 A step is words such as `rate=30000 conns=64`, `clients=512 mix=set=1`, or `valkey=get clients=64 depth=64`, whose answers
@@ -28,9 +28,9 @@ if "ISOLATED" not in os.environ:
     )
 sys.path.insert(0, str(pathlib.Path(__file__).parents[2] / "regressions/support"))
 
-from crowds import processes
-from harness import EBB, Lab
-from machines import CONTROL_IP, Machines
+from crowds import processes  # type: ignore[import-not-found]
+from harness import EBB, Lab  # type: ignore[import-not-found]
+from machines import CONTROL_IP, Machines  # type: ignore[attr-defined]
 
 ALL_CORES = sorted(os.sched_getaffinity(0))
 Counts = collections.Counter[str]

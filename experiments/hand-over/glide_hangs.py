@@ -79,7 +79,9 @@ async def work(client: glide.GlideClusterClient, way: str) -> None:
             else:
                 cursor = glide.ClusterScanCursor()
                 while not cursor.is_finished():
-                    cursor, _ = await client.scan(cursor)
+                    following, _ = await client.scan(cursor)
+                    assert isinstance(following, glide.ClusterScanCursor)
+                    cursor = following
         await asyncio.sleep(0.01 * random.random())
 
 
