@@ -56,8 +56,21 @@ We suspect the clients' hand-over from the retired hosts, and have not shown it.
 On one machine, only the number of copies paces them, as before. `ebb demo --members 90 --to 54 --rate 150000 --data 2GB --warm-up 5s`, alternately on 32 idle cores, took 10.6, 27.0 and 22.6 s before this change,
 and 16.8, 24.4 and 21.9 after. Four of the six runs began with a p50 of 0.6 to 2.5 s, so they say nothing about latency, and can't tell the two apart.
 
+## At 7.2 TB
+
+`ebb-drain-sim --speed 1100 --pair 600 --spread 0.1 --writes 50`, with every pod deleted and whole sets leaving, one seed each. These have all of this release's changes to the shrink, and the times include the proof.
+The simulator runs the shipped ceiling, but its links have no queues, so it says nothing about the window. These runs had no limit on reading a copy back but the machine's and the disk's.
+
+| | Seconds | Target | Bytes over the least | The last 1% |
+|---|---|---|---|---|
+| `--link 1195`, where the leavers need 167 s | 178 | 210 | 1.000 | 4.8% |
+| The same, with `--slow-source 100` | 181 | 210 | 1.001 | 4.1% |
+| `--disk 250` | 1,346 | 1,380 | 1.001 | 8.1% |
+
 ## What is left
 
+- **Slow links still delay clients.** At 25 MiB/s, `automatic_pace_fills_the_links` passed once and failed once, on a crowded machine. The median write went from 7.3 to 17.5 ms, and from 4.0 to 15.5, with the busiest link 70 to 77% used.
+  Each new stream's first window, and the floor of six segments for each, are milliseconds of queue there. We haven't shown that they are the cause.
 - Measure the rig on an idle machine, with stock socket limits and a round trip of 2 ms.
 - Several members on one machine each find their own ceiling and window, so their queues add up until the share falls.
 - The share does little where processors are the limit, since it counts only time at the disk.

@@ -7,7 +7,7 @@ model, `sources`.
 
 | Case | Cause | Rule | Before; after |
 |---|---|---|---|
-| A lone leaver | Its link carried everything | Another replica sends once the leaver has twice the streams of the receiver, and of that replica | 249 MiB at 25 MiB/s a link: 9.7 s; 2.6 |
+| A lone leaver | Its link carried everything | Another replica sends once the leaver has twice the streams of the receiver, and of that replica | 249 MiB at 25 MiB/s a link: 9.7 s; 2.6 and 3.9 |
 | A large copy from a slow source | Its receiver had never been quick either, and took the blame | If neither end has been quick and nothing else waits, try another source | In the model, 3 GiB: over 200 s; under 30 |
 | A dead link | Each shard waited 10 s for it | A link that fails one copy is tried last for five minutes, or until a copy gets through | In the model, 64 shards: 88 s; under 20 |
 | A small request during a large one | The largest shards went first | The request with fewer members goes first, and the larger starts no copy from its sources | In the model: 48 s; under 39, where its receivers need 31 |
@@ -20,7 +20,7 @@ A lone leaver could send at the cap times its receivers. Now a shrink under a ca
 
 ## What failed
 
-- **A small retirement under a cap is still slow.** `small_retirement_waits_for_a_large_shrink` went only from 34 s to 29, before senders were capped. Priority can't help once its shards' new homes are on two or three
+- **A small retirement under a cap is still slow.** `small_retirement_waits_for_a_large_shrink` went only from 34 s to 29, and to 37 once senders were capped and shards kept in cells. Priority can't help once its shards' new homes are on two or three
   members, each held to the cap. Placement would have to spread them, which makes more replica sets.
 - **Keeping a slow source for the shards that only it has.** A growth from sources of 10 to 200 MiB/s ended with 100 s in which only the slow ones sent, and we took that for bad choices. The rule gained nothing: a fifth of the
   shards had no other source, and needed 201 s.

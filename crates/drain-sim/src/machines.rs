@@ -243,13 +243,15 @@ fn copy_demands(world: &World<Machines>, resources: &Resources) -> Vec<Demand> {
         .streams()
         .iter()
         .for_each(|stream| *pairs.entry((stream.to, stream.request.from)).or_insert(0.0) += 1.0);
+    let mut incoming = HashMap::new();
+    world.streams().iter().for_each(|stream| *incoming.entry(stream.to).or_insert(0.0) += 1.0);
     let demands = world.streams().iter().flat_map(|stream| {
         let (to, CopyRequest { shard, from, .. }) = (stream.to, stream.request);
         let most = world.pair_speed(from, to) / pairs[&(to, from)];
         let unchecked = world.machine(to).copying.unchecked_bytes.get(&shard).copied().unwrap_or(0.0);
         [
             resources.to_copy(from, to, most.min(stream.missing_bytes as f64 / seconds)),
-            resources.to_read(to, unchecked / seconds),
+            resources.to_read(to, (unchecked / seconds).min(world.job.read_back * MB / incoming[&to])),
         ]
     });
     demands.collect()

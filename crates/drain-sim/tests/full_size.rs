@@ -36,8 +36,8 @@ fn small(job: Job) -> Job {
 fn a_shrink_lasts_until_the_survivors_have_read_their_copies_back() {
     let outcome = small(Job { read_back: 20.0, ..Job::default() }).run();
     let least = outcome.least_bytes as f64 / 9.0 / 20e6;
-    assert!(outcome.drain.as_secs_f64() < least, "{outcome}");
-    assert!((outcome.drain + outcome.reading_back).as_secs_f64() > least, "{outcome}");
+    assert!(small(Job::default()).run().drain.as_secs_f64() < least, "the copies alone are quicker");
+    assert!(outcome.drain.as_secs_f64() > least, "a copy is read back while it arrives: {outcome}");
     assert!(outcome.proof >= outcome.reading_back, "{outcome}");
 }
 
