@@ -88,3 +88,9 @@ The last row is `experiments/storage/defer-merges-by-one-window.patch`. It also 
 - A slow or failed replica is still repaired from an uncompared one. If that is odd, the shard is in dispute until a person chooses. The right rows are kept.
 - An odd learner is not copied again by itself. A person replaces it.
 - Outside a removal a comparison still rests, so in a growth a copy from another source waits longer to join.
+
+## A learner and a recall that waited for each other
+
+`a_shrink_does_not_wait_for_a_sidelined_survivor` failed on two seeds of twelve once these changes met the new choice of sources. A shard had two leavers, and a stand-in for a sidelined survivor. Its uncompared learners could fill only that gap, which was in the survivor's zone. The survivor was to be recalled only once no other learner was owed. So the shrink stood still until the survivor was emptied.
+
+Letting a learner in if every other origin's rows would stay mended one seed. In the other, a learner really would have pushed out the only replica of an origin, so it was right to wait. The recall now counts such a learner as waiting for it, which mends both and leaves the rule on learners as strict.

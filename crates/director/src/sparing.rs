@@ -76,8 +76,11 @@ impl Surroundings for Sparing<'_> {
         let lacks_only_the_sidelined = short.all(|shard| {
             let it = view.situation(*shard);
             is_awaited |= it.home.contains(&member) && !it.is_full_replica(member);
+            // An uncompared learner can't join until the sidelined one has filled the shard's gap.
+            let awaits_a_recall =
+                |member| it.is_sidelined(member) || !it.is_fully_replicated() && it.is_unconfirmed(member);
             !it.home.iter().any(|member| it.is_leaving(*member))
-                && it.owed().all(|member| it.is_sidelined(member) && it.known.filled.contains(&member))
+                && it.owed().all(|member| awaits_a_recall(member) && it.known.filled.contains(&member))
         });
         lacks_only_the_sidelined && is_awaited
     }
