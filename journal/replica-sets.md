@@ -99,3 +99,9 @@ In the simulator the plan has 36 sets. The other 24 are spent on late receivers,
 
 A gateway's request is counted as 0.3 of a led one, against the members of its host. Only this cluster's clients count, or each of 40 clusters would make room for all of them. The factor is an
 estimate from profiles, and the gain has not been measured.
+
+## Small disks
+
+Fullness first counted for two steps of 5% at most. With disks of 300 and 900 MiB, a shrink by half then kept a small one, which ended 63% full against 17%. The sets were mixed, so losing the large members cut fewer. `the_small_disks_are_left_and_their_folders_go_from_their_own_mounts` caught that. Neither a cap of five steps nor none was enough. Each step past the second now counts three times, so disks within 10% of each other are chosen as before.
+
+That test also asked that a large disk hold over three times what a small one does. The new limit on ample room makes their shares 24 and 8 shards, so it passed by chance, and now asks for twice. `with_too_few_disks_ebb_waits_until_a_person_accepts_the_loss` wiped the first shard's replicas, which had become three of the five coordinators. It now takes a shard that has another member.

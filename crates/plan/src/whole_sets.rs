@@ -30,10 +30,12 @@ pub struct Merits {
 }
 
 impl Merits {
-    /// Only a disk that has no room outweighs a whole set, and clients outweigh the rest.
+    /// Only a far fuller disk, or one that has no room, outweighs a whole set. Clients outweigh the rest.
     fn cost_of_leaving(self) -> i64 {
         let [clients, senior, votes] = [self.has_clients, self.is_senior, self.votes].map(i64::from);
-        let spare = i64::from(self.emptier_by.min(2) + self.quieter_by.min(2));
+        // Equal disks can differ by two steps through noise, so only further ones weigh much.
+        let room = self.emptier_by.min(2) + 3 * self.emptier_by.saturating_sub(2);
+        let spare = i64::from(room + self.quieter_by.min(2));
         600 * clients + 100 * spare + 70 * senior + 50 * votes
             - 10 * MEAN_LOAD * i64::from(self.over_limit_by)
     }

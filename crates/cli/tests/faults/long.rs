@@ -390,8 +390,16 @@ fn with_too_few_disks_ebb_waits_until_a_person_accepts_the_loss() {
     let keys: Vec<_> = (0..200).map(|number| format!("key{number}")).collect();
     keys.iter().for_each(|key| drop(client.call(&["SET", key, key]).unwrap()));
     let shards = ebb.list("shards db");
-    let lost_members: Vec<_> =
-        items(&shards[0]["replicas"]).iter().map(|replica| text(&replica["member"])).collect();
+    // Losing three coordinators too is another case.
+    let status = ebb.status("db");
+    let votes = |name: &&str| {
+        items(&status["members"]).iter().any(|it| it["name"] == *name && it["coordinator"] == true)
+    };
+    let lost_members = shards
+        .iter()
+        .map(|shard| Vec::from_iter(items(&shard["replicas"]).iter().map(|replica| text(&replica["member"]))))
+        .find(|members| !members.iter().all(votes))
+        .unwrap();
     let is_lost = |key: &str| {
         let shard = shard_of(&shards, key);
         items(&shard["replicas"]).iter().all(|replica| lost_members.contains(&text(&replica["member"])))

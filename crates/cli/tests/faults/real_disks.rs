@@ -61,7 +61,8 @@ fn the_small_disks_are_left_and_their_folders_go_from_their_own_mounts() {
             number(&items(&status["members"]).iter().find(|it| it["host"] == host).unwrap()["bytes"])
         };
         let status = ebb.status("db");
-        assert!(bytes_on(&status, "a-2") > 3 * bytes_on(&status, "a-1"), "{status}");
+        // Room past 512 MiB counts for nothing with so little data, so their shares are about three to one.
+        assert!(bytes_on(&status, "a-2") > 2 * bytes_on(&status, "a-1"), "{status}");
 
         let preview = ebb.json("scale db --members 3 --dry-run");
         let fullest = &preview["clusters"][0]["hosts"][0];
