@@ -63,7 +63,7 @@ done
 if [ ! -e "$tools/python/installed" ]; then
   python3 -c 'import ensurepip' 2>/dev/null || debian python3-venv
   python3 -m venv "$tools/python"
-  "$tools/python/bin/pip" install --quiet --disable-pip-version-check redis ruff mypy
+  "$tools/python/bin/pip" install --quiet --disable-pip-version-check redis valkey-glide ruff mypy
   touch "$tools/python/installed"
 fi
 [ -d "$NODE_PATH/redis" ] || npm install --silent --prefix "$tools/node" ioredis redis
