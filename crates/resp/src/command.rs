@@ -99,6 +99,11 @@ impl Command {
         self.may_write() && !matches!(self, Self::Del(_) | Self::GetDel(_) | Self::DelIfEq(..))
     }
 
+    /// Whether only a run can tell if it adds data.
+    pub fn is_judged_by_effects(&self) -> bool {
+        false
+    }
+
     /// The zeros that it may write, beyond all that it carries and reads.
     pub fn padding_bytes(&self) -> usize {
         if let Self::SetRange(_, Some(offset), _) = self { MAX_VALUE_BYTES.min(*offset) } else { 0 }

@@ -28,6 +28,7 @@ mod watch;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
+use ebb_protocol::format::Features;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::users::Users;
 
@@ -51,6 +52,9 @@ pub trait Server {
     /// What the cluster's other gateways log in with, to deliver letters.
     fn gateways_password(&self) -> Option<&str> {
         None
+    }
+    fn features(&self) -> &Features {
+        Features::of_process()
     }
     fn topology(&self) -> Topology;
     /// `None` for all.

@@ -19,6 +19,8 @@ pub enum Protocol {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
     Status(&'static str),
+    /// A status that a script has made. It has no line break.
+    Line(Bytes),
     /// Begins with its code, such as `ERR`.
     Error(Cow<'static, str>),
     Integer(i64),
@@ -27,7 +29,14 @@ pub enum Reply {
         shown: i64,
         deadline: Deadline,
     },
+    /// As it is to be shown.
+    Double(Bytes),
+    /// Its digits, with no line break.
+    BigNumber(Bytes),
+    Boolean(bool),
     Bulk(Bytes),
+    /// Three letters that name a format, a colon, and the text.
+    Verbatim(Bytes),
     /// Lines for a person to read.
     Text(String),
     Null,
@@ -36,6 +45,8 @@ pub enum Reply {
     Array(Vec<Reply>),
     Set(Vec<Reply>),
     Map(Vec<(&'static str, Reply)>),
+    /// A map's keys and values, alternating.
+    Pairs(Vec<Reply>),
     /// Already encoded, in the connection's version or in a form that both share.
     Encoded(Bytes),
 }
@@ -79,8 +90,11 @@ impl Reply {
     /// Of the values in it.
     pub fn value_bytes(&self) -> usize {
         match self {
-            Self::Bulk(bytes) | Self::Encoded(bytes) => bytes.len(),
-            Self::Array(items) => items.iter().map(Self::value_bytes).sum(),
+            Self::Bulk(bytes) | Self::Encoded(bytes) | Self::Verbatim(bytes) => bytes.len(),
+            Self::Line(bytes) | Self::BigNumber(bytes) => bytes.len(),
+            Self::Array(items) | Self::Set(items) | Self::Pairs(items) => {
+                items.iter().map(Self::value_bytes).sum()
+            }
             _ => 0,
         }
     }
@@ -130,19 +144,30 @@ impl Reply {
         let resp3 = protocol == Protocol::Resp3;
         match self {
             Self::Status(status) => write_line(b'+', status.as_bytes(), out),
+            Self::Line(status) => write_line(b'+', status, out),
             // An error may quote a client's bytes, which must not end the line early.
             Self::Error(message) => write_line(b'-', message.replace(['\r', '\n'], " ").as_bytes(), out),
             Self::Integer(number) | Self::Deadline { shown: number, .. } => write_number(b':', *number, out),
-            Self::Bulk(bytes) => write_blob(b'$', bytes, out),
+            Self::Double(shown) if resp3 => write_line(b',', shown, out),
+            Self::BigNumber(digits) if resp3 => write_line(b'(', digits, out),
+            Self::Bulk(bytes) | Self::Double(bytes) | Self::BigNumber(bytes) => write_blob(b'$', bytes, out),
+            Self::Boolean(truth) if resp3 => write_line(b'#', if *truth { b"t" } else { b"f" }, out),
+            Self::Boolean(truth) => write_number(b':', u8::from(*truth), out),
+            Self::Verbatim(text) if resp3 => write_blob(b'=', text, out),
+            Self::Verbatim(text) => write_blob(b'$', &text["txt:".len()..], out),
             Self::Text(text) if resp3 => write_blob(b'=', format!("txt:{text}").as_bytes(), out),
             Self::Text(text) => write_blob(b'$', text.as_bytes(), out),
             Self::Null => out.put_slice(if resp3 { b"_\r\n" } else { b"$-1\r\n" }),
             Self::Aborted => out.put_slice(if resp3 { b"_\r\n" } else { b"*-1\r\n" }),
-            Self::Array(items) | Self::Set(items) => {
-                let marker = if resp3 && matches!(self, Self::Set(_)) { b'~' } else { b'*' };
+            Self::Array(items) | Self::Set(items) | Self::Pairs(items) => {
+                let (marker, length) = match self {
+                    Self::Set(_) if resp3 => (b'~', items.len()),
+                    Self::Pairs(_) if resp3 => (b'%', items.len() / 2),
+                    _ => (b'*', items.len()),
+                };
                 // A buffer that grew step by step would take twice the room.
                 out.reserve(self.value_bytes() + (items.len() + 1) * "$8388608\r\n\r\n".len());
-                write_number(marker, items.len(), out);
+                write_number(marker, length, out);
                 items.iter().for_each(|item| item.write(protocol, out));
             }
             Self::Map(pairs) => {

@@ -166,8 +166,23 @@ impl Request {
             || self.calls().iter().any(|call| call.once.is_some())
     }
 
-    /// As [`Self::may_add_data`], but leaving out what has run before under its token.
+    /// Whether only a run can tell if it adds data.
+    pub fn is_judged_by_effects(&self) -> bool {
+        self.calls().iter().any(|call| call.command.is_judged_by_effects())
+    }
+
+    /// As [`Self::may_add_data`], but leaving out what has run before under its token, or would only shrink values.
     pub fn needs_room(&self, keys: &mut dyn Keys) -> Result<bool, ReadError> {
+        if self.is_judged_by_effects() {
+            // One that meets a limit writes nothing.
+            let mut adds_data = false;
+            Draft::run(keys, |keys| {
+                self.run_calls(keys)?;
+                adds_data = keys.adds_data()?;
+                Err(Stop::Error(Reply::Null))
+            })?;
+            return Ok(adds_data);
+        }
         let mut is_needed = true;
         // For its limit on reads.
         Draft::run(keys, |keys| {
@@ -218,6 +233,28 @@ impl Request {
     fn calls(&self) -> &[Call] {
         self.work.calls()
     }
+
+    fn run_calls(&self, keys: &mut Draft) -> Result<Reply, Stop> {
+        let Work::Transaction(once, calls, watched) = &self.work else {
+            return self.calls()[0].run(keys, self.protocol);
+        };
+        for watched in watched {
+            // A repeat gets its first reply, whatever has changed since. An abort leaves the token unused.
+            if watched.has_changed(keys)? {
+                match self.is_a_repeat(keys)? {
+                    true => break,
+                    false => return Ok(Reply::Aborted),
+                }
+            }
+        }
+        let run_all = |keys: &mut Draft, protocol| {
+            calls.iter().map(|call| call.run(keys, protocol)).collect::<Result<_, _>>().map(Reply::Array)
+        };
+        match once {
+            Some(once) => once.run(keys, self.protocol, run_all),
+            None => run_all(keys, self.protocol),
+        }
+    }
 }
 
 impl Operation for Request {
@@ -241,29 +278,7 @@ impl Operation for Request {
             Work::One(Call { once: None, command: Command::Get(key) }) => {
                 Ok(Reply::optional(keys.value(key)?.map(|value| value.bytes)))
             }
-            Work::One(call) => Draft::run(keys, |keys| call.run(keys, self.protocol)),
-            Work::Transaction(once, calls, watched) => Draft::run(keys, |keys| {
-                for watched in watched {
-                    // A repeat gets its first reply, whatever has changed since. An abort leaves the token unused.
-                    if watched.has_changed(keys)? {
-                        match self.is_a_repeat(keys)? {
-                            true => break,
-                            false => return Ok(Reply::Aborted),
-                        }
-                    }
-                }
-                let run_all = |keys: &mut Draft, protocol| {
-                    calls
-                        .iter()
-                        .map(|call| call.run(keys, protocol))
-                        .collect::<Result<_, _>>()
-                        .map(Reply::Array)
-                };
-                match once {
-                    Some(once) => once.run(keys, self.protocol, run_all),
-                    None => run_all(keys, self.protocol),
-                }
-            }),
+            Work::One(_) | Work::Transaction(..) => Draft::run(keys, |keys| self.run_calls(keys)),
             Work::Scan(page) => page.run(keys),
             Work::Watch(names, _) => Draft::run(keys, |keys| watch::watch(keys, names)),
             Work::AcrossSlots(_) => unreachable!("a gateway splits it"),

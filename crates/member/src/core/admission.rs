@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::clock::Clock;
+use super::forwarded::may_have_run;
 use super::room::Rooms;
 use super::store::MemberStore;
 use super::{Command, Forwarded, RequestMeter};
@@ -362,9 +363,7 @@ impl<C: Command> Admission<C> {
         let lacks_room = shard.zip(adding).is_some_and(|(shard, command)| {
             self.rooms.refuses(shard, stamp.slot, command.bytes()) && node.may_serve(shard)
         });
-        let may_have_run = stamp.turn.is_some_and(|turn| turn.is_repeat) || adding.is_some_and(C::has_token);
-        // A full disk shouldn't have to log each refusal.
-        if lacks_room && !may_have_run {
+        if lacks_room && !may_have_run(&stamp, adding) && !adding.is_some_and(C::is_judged_by_effects) {
             self.meter.note(shard, &Outcome::NoRoom, Some(true), Time::ZERO, Time::ZERO);
             return self.give(link, id, 0, queued, Verdict::NoRoom);
         }

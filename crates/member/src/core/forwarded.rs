@@ -36,6 +36,10 @@ pub trait Command: Operation {
     fn has_token(&self) -> bool {
         false
     }
+    /// Whether only [`Self::needs_room`] can tell if it adds data.
+    fn is_judged_by_effects(&self) -> bool {
+        false
+    }
     /// Whether one that may add data would do so now, and not just get its first reply again.
     fn needs_room(&self, _keys: &mut dyn Keys) -> Result<bool, ReadError> {
         Ok(true)
@@ -73,6 +77,10 @@ impl Command for ebb_resp::Request {
         self.has_token()
     }
 
+    fn is_judged_by_effects(&self) -> bool {
+        self.is_judged_by_effects()
+    }
+
     fn needs_room(&self, keys: &mut dyn Keys) -> Result<bool, ReadError> {
         self.needs_room(keys)
     }
@@ -104,7 +112,6 @@ impl Command for ebb_resp::Request {
 pub struct Forwarded<C> {
     pub(super) stamp: Stamp,
     pub(super) command: Option<C>,
-    /// Another copy may have run before the shard was full, or may yet. So a refusal has to be in a receipt.
     pub(super) lacks_room: bool,
     pub(super) is_shard_full: bool,
     pub(super) clock: Clock,
@@ -182,6 +189,9 @@ impl<C: Command> Forwarded<C> {
             return Ok(if fenced == Fenced::Waits { Verdict::Early } else { Verdict::Late });
         }
         let (mut receipt, digest) = outcome(shard)?.map(|run| (run.receipt, run.digest)).unzip();
+        if receipt == Some(Receipt::NoRoom) && !may_have_run(&self.stamp, self.command.as_ref()) {
+            return Ok(Verdict::NoRoom);
+        }
         if let Some(turn) = turn {
             if let Some(whole @ Receipt::Reply(reply)) = &receipt
                 && (self.is_shard_full && whole.is_bulky()
@@ -216,6 +226,12 @@ impl<C: Command> Forwarded<C> {
             }
         })
     }
+}
+
+/// Another copy may have run before the shard was full, or may yet. Only then is a refusal for want of room put in a
+/// receipt, since a full disk shouldn't have to log each one.
+pub(super) fn may_have_run<C: Command>(stamp: &Stamp, command: Option<&C>) -> bool {
+    stamp.turn.is_some_and(|turn| turn.is_repeat) || command.is_some_and(C::has_token)
 }
 
 fn verdict(receipt: Receipt) -> Verdict {

@@ -152,6 +152,16 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
+    /// Drops its writes. Returns whether it would have kept a token, or written a value that is no smaller than the one before.
+    pub fn adds_data(&mut self) -> Result<bool, Stop> {
+        let mut adds_data = !self.tokens.is_empty();
+        for (key, value) in std::mem::take(&mut self.written).into_pairs() {
+            let Some(value) = value.filter(|_| !adds_data) else { continue };
+            adds_data = self.metadata(&key)?.is_none_or(|old| old.size <= value.size());
+        }
+        Ok(adds_data)
+    }
+
     pub fn now(&mut self) -> Result<Now, Stop> {
         self.keys.now().map_err(Stop::Unread)
     }
