@@ -34,3 +34,6 @@ Two snapshots beside a dead third are now more often known to be old, and then n
 
 The model's tests of two old disks rested on nobody else knowing of the write. They now cut the links to outsiders while it is made, and demand what they did before.
 On real processes either reason for the wait may come. So `late_third.py`, `forgotten_third_loses_its_copy` and one test in `old_disks.rs` accept both, and disks that are known to be old must serve nothing until `ebb recover`.
+
+**The word left after the answer.** On a crowded machine the script still read the old value in 5 runs of 18. We suspected the new batching and the cells, and it was neither. The word was in the same batch as the answer, but the member woke its gateways' links first.
+The woken gateway and client then ran, and stopped the member, before it had written to its neighbour. Links to members are now woken first, and 30 runs of 30 pass at a load of 150.

@@ -131,8 +131,9 @@ impl Member {
                 finished_sync.into_iter().for_each(|took| self.meter.note_sync(took));
             }
             self.gateways.note_flush();
-            outputs.answers.drain(..).for_each(|(link, answer)| self.gateways.answer(link, &answer));
+            // Links write in the order of waking. So a neighbour is told of a commit before a client is.
             outputs.others.drain(..).for_each(|output| self.carry_out(output));
+            outputs.answers.drain(..).for_each(|(link, answer)| self.gateways.answer(link, &answer));
             outputs.others.shrink_to(ebb_replication::KEPT_OUTPUTS);
             if !has_time() {
                 // A sync has probably ended meanwhile, and the next round would follow ahead of heartbeats.
