@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail in most runs: a reading stays valid for 30 minutes, and a hold's end doesn't end it.
 """When a hold ends, Ebb "makes its proofs afresh, and only then deletes the volumes" (docs/planning.md).
 
 During the hold, a table is damaged on one replica of each of 8 shards that the leavers had. Each must be mended before the volumes go.

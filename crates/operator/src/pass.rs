@@ -8,7 +8,7 @@ use ebb_breakpoint::reach;
 use ebb_plan::{Orders, Step};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Inspection, Observation, Proof, Refusal};
-use ebb_protocol::format::Features;
+use ebb_protocol::format::{Feature, Features};
 use ebb_protocol::guard::Guard;
 use jiff::Timestamp;
 
@@ -249,6 +249,10 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
         for change in orders.changes {
             note(self.change(change).await.map(drop))?;
         }
+        if !orders.renew.is_empty() {
+            // Its record outdates the snapshot, so the other orders wait for the next pass.
+            return self.renew(orders.renew).await.and(refused);
+        }
         if !orders.verify.is_empty() {
             note(self.verify(orders.verify).await)?;
         }
@@ -263,6 +267,13 @@ impl<O: Orchestrator, D: Database> Pass<'_, O, D> {
             note(self.change(Change::SetOnceWindow(window)).await.map(drop))?;
         }
         refused
+    }
+
+    async fn renew(&mut self, members: BTreeSet<MemberId>) -> Result<(), Failure> {
+        if self.orchestrator.features().has(Feature::RenewedExclusions) {
+            self.change(Change::RenewExclusions(members.clone())).await?;
+        }
+        self.write(ebb_plan::record_renewed(self.snapshot, &members)).await
     }
 
     /// The record is the point of no return, and is refused if a person has asked for something since the plan.

@@ -60,7 +60,7 @@ pub fn held_leavers(world: &World, plan: &Membership) -> BTreeSet<MemberId> {
 }
 
 /// No proof counts while a member that stays is on one of these.
-fn hosts_that_cache_reads<'a>(world: &'a World) -> Vec<&'a str> {
+pub fn hosts_that_cache_reads<'a>(world: &'a World) -> Vec<&'a str> {
     let members = world.staying().filter(|it| it.host.is_some_and(Host::caches_reads));
     Vec::from_iter(BTreeSet::from_iter(members.map(|it| it.volume.host.as_str())))
 }

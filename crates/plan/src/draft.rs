@@ -48,6 +48,8 @@ pub struct Orders {
     pub retire: BTreeSet<MemberId>,
     /// To take a ticket for, prove again and delete. Some may be tombstones whose proof has lapsed.
     pub destroy: BTreeSet<MemberId>,
+    /// No longer held. To renew the exclusions of, and then record with [`crate::record_renewed`].
+    pub renew: BTreeSet<MemberId>,
 }
 
 /// Writes that are being gathered into one batch.

@@ -112,6 +112,11 @@ pub struct Hold {
     pub until: Option<Timestamp>,
 }
 
+/// Whether a hold awaits the leaver once it is drained.
+pub fn will_hold(world: &World, member: &Member) -> bool {
+    world.cluster.limits().hold.is_some_and(|length| !length.0.is_zero()) && is_planned(world, member)
+}
+
 pub fn hold(world: &World) -> Option<Hold> {
     let length = world.cluster.limits().hold?.0;
     let leavers = || world.members().filter(|it| is_planned(world, it));

@@ -18,7 +18,7 @@ use crate::membership::{Cause, Membership};
 use crate::names::name_members;
 use crate::removal::{self, Next, Seen};
 use crate::world::{Member, World, ids};
-use crate::{coordinators, drain, forgets, gate, limits, quorum, rests, rollout, waits};
+use crate::{coordinators, drain, forgets, gate, limits, quorum, renewal, rests, rollout, waits};
 
 /// How long placement waits for a new member to start before it goes on without it.
 const START_LIMIT: Duration = Duration::from_secs(30);
@@ -172,7 +172,8 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     advance_ledger(world, &removals, &needed, &mut draft);
     rollout::roll(world, &mut draft);
 
-    let orders = orders(world, seen, lease, &plan, &removals);
+    let orders =
+        Orders { renew: renewal::review(world, &mut draft), ..orders(world, seen, lease, &plan, &removals) };
     let met = waits::unmet(world, &plan).is_empty();
     let quiet = draft.writes.is_empty() && draft.state == *world.state && orders == Orders::default();
     if met && quiet && !world.is_filling_newcomers() {
@@ -396,7 +397,10 @@ fn orders(
     let gone = strays(|stray| stray.standing == Standing::Retired);
     changes.extend((!gone.is_empty()).then_some(Change::Forget(gone)));
 
-    let at = |step| removals.iter().filter(move |(_, next)| **next == step).map(|(member, _)| *member);
+    let at = |step| {
+        let due = removals.iter().filter(move |(_, next)| **next == step).map(|(member, _)| *member);
+        due.filter(|member| !world.state.held_leavers.contains(member))
+    };
     let awaits_others = drain::is_about_to_end(world, seen);
     let requests = &world.cluster.requests;
     let drained_strays = strays(|stray| stray.standing == Standing::Excluded && stray.drained);
@@ -411,6 +415,7 @@ fn orders(
         verify: at(Next::Verify).filter(|_| !awaits_others).collect(),
         retire: drained_strays.into_iter().filter(|_| !requests.paused).collect(),
         destroy: at(Next::Destroy).chain(late.filter(|_| !requests.hold_removals())).collect(),
+        ..Orders::default()
     }
 }
 

@@ -117,6 +117,8 @@ pub enum Change {
     },
     /// `Overrule`, but only in the disputes that each choice was made for. From format 3.
     OverruleIn(crate::comparison::Choices),
+    /// Dates these leavers' exclusions anew, so that no earlier reading counts for their proofs. From format 3.
+    RenewExclusions(BTreeSet<MemberId>),
 }
 
 /// What a member says of itself while a new cluster has no leader.

@@ -39,6 +39,9 @@ pub enum Feature {
     /// A copy's source is compared with one other replica while the copy runs.
     ComparedSources,
 
+    /// The exclusion of a drained leaver is dated anew once the leaver is no longer held.
+    RenewedExclusions,
+
     /// A spec has `headroom: none`.
     WaivedHeadroom,
 
@@ -48,11 +51,23 @@ pub enum Feature {
     /// The coordinators place client addresses at gateways, in a table that they publish.
     ClientTable,
 
+    /// Members of any cluster may have their sessions relayed, since the leader lets in only those that it needs.
+    NeededRelays,
+
     /// Tokens have the role `gateway`, and members take links from their holders.
     LocalGateways,
 
     /// A session's raised generation has a row of its own, in a slot with many sessions.
     RenewalRows,
+
+    /// Hashes, sets, sorted sets and lists, and the commands that move a key.
+    Collections,
+
+    /// Lua scripts.
+    Scripts,
+
+    /// Gateways count requests by hash tag.
+    TopByTag,
 }
 
 impl Feature {

@@ -77,6 +77,9 @@ pub struct OperatorState {
     /// Leavers are kept for their hold, as last announced in an event.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub holds_leavers: bool,
+    /// Drained leavers that have been held back. None is proved until its exclusion has been renewed.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub held_leavers: BTreeSet<MemberId>,
     /// The orchestrator sets this, since it has clients' latency.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub throttle: Option<Throttle>,
@@ -112,6 +115,7 @@ impl Default for OperatorState {
             founding: None,
             awaits_window: false,
             holds_leavers: false,
+            held_leavers: BTreeSet::new(),
             throttle: None,
         }
     }

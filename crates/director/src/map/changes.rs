@@ -29,6 +29,11 @@ impl ClusterMap {
             Change::CreateShards { count } => self.create_shards(count, outcome),
             Change::SplitShards { count } => self.split(count as usize, outcome),
             Change::Exclude { if_version, members } => self.exclude(if_version, &members, outcome),
+            Change::RenewExclusions(mut leavers) => {
+                leavers.retain(|it| self.standing(*it).is_some_and(|standing| standing != Standing::Active));
+                self.exclusions.extend(leavers.into_iter().map(|it| (it, Exclusion(self.version))));
+                Ok(())
+            }
             Change::SetVoters { voters, zones } => self.set_voter_target(voters, zones),
             Change::SetPolicy(policy) => {
                 outcome.policy_changed |= policy != self.policy;

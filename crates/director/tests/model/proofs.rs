@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Deref;
 
-use ebb_protocol::admin::{AdminReply, AdminRequest};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
@@ -63,6 +63,25 @@ fn damage_from_between_two_removals_is_found_before_the_second() {
         cluster.store(member).scrub();
         cluster.store(member).has_holes(shard)
     });
+}
+
+#[test]
+fn damage_from_before_a_renewed_exclusion_is_found_before_the_proof() {
+    let stays_damaged = |renews: bool| {
+        let mut cluster = Cluster::new(&[2, 2, 1], 16, MIB);
+        let (leavers, member) = (cluster.pick(&[1]), cluster.in_zone('c')[0]);
+        let shard = held_by(&cluster, *leavers.first().unwrap())[0];
+        drain(&mut cluster, &leavers);
+        cluster.store(member).damage(shard);
+        if renews {
+            cluster.change(Change::RenewExclusions(leavers.clone()));
+        }
+        cluster.run_for(seconds(10));
+        assert!(passes(&mut cluster, &leavers, |_| {}));
+        cluster.store(member).scrub();
+        cluster.store(member).has_holes(shard)
+    };
+    assert_eq!([false, true].map(stays_damaged), [true, false]);
 }
 
 #[test]

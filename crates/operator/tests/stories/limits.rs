@@ -188,6 +188,35 @@ fn a_hold_ends_by_itself_or_on_request_and_the_proof_comes_afterwards() {
     assert_eq!(model.members().len(), 10);
 }
 
+/// Runs until the first of five leavers is proved, by when all their exclusions must be new.
+fn assert_renewed_before_the_proof(mut model: Model) {
+    assert_eq!(model.database.renewed, []);
+    model.run_until_stage(Stage::Verified);
+    assert_eq!(model.database.renewed.len(), 5);
+    model.converge();
+    assert_eq!(model.database.renewed.len(), 5);
+}
+
+#[test]
+fn no_reading_from_before_the_end_of_a_hold_or_a_pause_counts() {
+    assert_renewed_before_the_proof(held());
+
+    let mut model = held();
+    model.ask(pause(true));
+    model.ask(only_limits("hold: 0s"));
+    model.run_for(5);
+    model.ask(pause(false));
+    assert_renewed_before_the_proof(model);
+}
+
+#[test]
+fn a_shrink_that_nothing_holds_reads_once() {
+    let mut model = Model::cluster("members: 15");
+    model.ask(limited(scale(10), "hold: 0s"));
+    model.converge();
+    assert_eq!(model.database.renewed, []);
+}
+
 #[test]
 fn a_hold_keeps_no_dead_member() {
     let mut model = Model::cluster("members: 15, hold: 1h, replaceAfter: 10s");

@@ -33,6 +33,8 @@ pub struct ToyDatabase {
     pub voter_changes: usize,
     /// The choices among differing replicas that it was sent. None ends a dispute here.
     pub rulings: Vec<Change>,
+    /// The leavers whose exclusions were renewed, once for each time.
+    pub renewed: Vec<MemberId>,
     /// Members that are up, but never sync the coordinators' log.
     pub hung: BTreeSet<MemberId>,
     /// One copy of all the data, in place of a fixed size for each replica.
@@ -163,6 +165,7 @@ impl ToyDatabase {
                 self.seen.quorum.target = (voters != self.seen.quorum.voters).then_some(voters);
             }
             Change::NoteRequest(number) => self.seen.request = self.seen.request.max(number),
+            Change::RenewExclusions(members) => self.renewed.extend(members),
             Change::SetPolicy(policy) => self.seen.policy = policy,
             Change::Compare(round) => self.seen.comparisons.begin(round),
             Change::Overrule(_) | Change::OverruleIn(_) => self.rulings.push(change),
