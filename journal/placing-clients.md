@@ -60,6 +60,14 @@ What went wrong on the way:
 - The gateways' own hand-over, which a rebalance starts, took a client after the first step. It now leaves such a client alone. One that finds nobody ends at once, where it held up the next for 3.25 s.
 - A hand-over leaves a pool's idle connection at the old gateway, which goes on reporting the address. Relieving that gateway could have moved the address from its real one. An address now counts where most of its requests are.
 
+## A plain shrink moved its clients
+
+`every_library` grows 4 members to 8 and shrinks them to 5. In 6 runs of 6, valkey-glide's next scan then gave each key twice. We suspected the table of changing a map needlessly, but it was right: the shrink had removed the
+clients' host's member, the second oldest of all, and kept a newer one of its zone. Glide scanned the old gateway, loaded a map, and scanned the new one.
+
+The table places clients by seniority, and the [choice of leavers](replica-sets.md) went by the cut, where clients were worth 0.6 of a member's data. In a small cluster another cut often saves more than that.
+A senior's clients are now worth 3.6. A member that leaves in another's place can save about three members' reading, so the promise holds. Clients on a junior still count 0.6, and a disk without room still counts 10.
+
 ## Measurements
 
 `ebb-measure routes` on the rig had 12 hosts of one core each, 24,000 requests/s, and one connection to each node. Other work kept the machine busy. Each cell has three turns of 5 s, taken alternately.

@@ -30,13 +30,14 @@ pub struct Merits {
 }
 
 impl Merits {
-    /// Only a far fuller disk, or one that has no room, outweighs a whole set. Clients outweigh the rest.
+    /// A whole set is outweighed only by a far fuller disk, one that has no room, and a senior's clients, who were placed
+    /// there so that they need not move. Other clients outweigh the rest.
     fn cost_of_leaving(self) -> i64 {
         let [clients, senior, votes] = [self.has_clients, self.is_senior, self.votes].map(i64::from);
         // Equal disks can differ by two steps through noise, so only further ones weigh much.
         let room = self.emptier_by.min(2) + 3 * self.emptier_by.saturating_sub(2);
         let spare = i64::from(room + self.quieter_by.min(2));
-        600 * clients + 100 * spare + 70 * senior + 50 * votes
+        (600 + 3 * MEAN_LOAD * senior) * clients + 100 * spare + 70 * senior + 50 * votes
             - 10 * MEAN_LOAD * i64::from(self.over_limit_by)
     }
 }
@@ -230,5 +231,26 @@ impl<'a> Choice<'a> {
             }
         }
         best
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of three zones has a senior and a junior. The first senior shares its shards with the other zones' juniors.
+    #[test]
+    fn seniors_with_clients_stay_even_if_that_cuts_a_set() {
+        let leavers = |have_clients: bool| {
+            let node = |host: usize| {
+                let is_senior = host < 3;
+                let merits =
+                    Merits { is_senior, has_clients: is_senior && have_clients, ..Merits::default() };
+                Node { zone: host % 3, host, leaves: !is_senior, is_free: true, merits }
+            };
+            let leaves = choose(&[0, 1, 2, 3, 4, 5].map(node), [(vec![0, 4, 5], 0), (vec![3, 1, 2], 0)]);
+            Vec::from_iter((0..6).filter(|node| leaves[*node]))
+        };
+        assert_eq!([false, true].map(leavers), [[0, 4, 5], [3, 4, 5]]);
     }
 }
