@@ -14,7 +14,7 @@ But `misjudged_library_resends_a_pipeline` then ran an `INCR` and a `DEL` twice.
 **Two histories.** In one, a client sends 700 equal pipelines, cancels the last, and goes on. In the other, one pipeline of 700 equal parts is cut at its end, and sent again. If the sender or a proxy pauses after each part,
 the gateway gets the same bytes at the same times. Holding a reply back tells them apart only if it outlasts every such pause, and the first client times out before that.
 
-**Fix.** The two histories are equal only if something cuts the one pipeline exactly between two requests, and waits for the replies, again and again. We know who cuts pipelines, and where:
+**A second attempt, which we shipped and then took out.** The two histories are equal only if something cuts the one pipeline exactly between two requests, and waits for the replies, again and again. We know who cuts pipelines, and where:
 
 | Who | Where |
 | --- | --- |
@@ -22,10 +22,12 @@ the gateway gets the same bytes at the same times. Holding a reply back tells th
 | The network | After a full segment, and mostly inside a request |
 | A proxy | After a multiple of 512 bytes, or where the network did |
 
-So after four parts in a row that none of them would have cut, each further such part is a pipeline of its own. The failed attempt had trusted the first. Only 1 later pipeline now fails, and `misjudged_library_resends_a_pipeline` and `reset_doubles_a_long_pipelines_head` still hold.
+So after four parts in a row that none of them would have cut, each further such part is a pipeline of its own. The failed attempt had trusted the first. Only 1 later pipeline failed, and `misjudged_library_resends_a_pipeline` and `reset_doubles_a_long_pipelines_head` still held.
 
-**What it risks.** A sender that gives redis-py's name, paces one pipeline in five or more such parts, and then resends it, runs its early parts twice. So did one that paced it in parts of up to 512 bytes. Both are resends after a broken connection, which only `ONCE` makes safe.
+But a sender that paced one pipeline in five or more such parts, and then resent it, ran its early parts twice. That bought availability with safety, on a guess about who cuts where.
 
-**What is left.** Pipelines of over 6,000 bytes still count as one, unless they are asyncio redis-py's with RESP3. Each pipeline of over 512 bytes costs a call to the kernel for its segment size.
+**Decision.** The two histories can't be told apart, so the gateway refuses in both, and the bug stays open. We also thought of having the client prove that it reads, by a push that is larger than its socket's buffer. A proxy would swallow that.
 
-**Test.** The script `one_cancel_refuses_writes_for_15_s`, and `only_a_run_of_parts_that_look_whole_is_taken_for_separate_pipelines`.
+**What no rule here covers.** A part of up to 512 bytes still ends a pipeline. Otherwise one timeout would refuse every loop of lone `INCR`s for 15 s. A resend after such a part is [one that only `ONCE` makes safe](../../docs/clients.md#what-no-server-can-prevent).
+
+**Test.** The script `one_cancel_refuses_writes_for_15_s` is expected to fail. `a_resent_pipeline_runs_once_however_cleanly_it_was_paced` fails with the second attempt.

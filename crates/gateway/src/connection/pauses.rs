@@ -34,13 +34,8 @@ impl Pauses {
         (self.between_requests, self.longest_inside) = (0, self.longest_inside.max(length));
     }
 
-    /// Of the latest ones, which are then its client's and not its link's.
-    pub fn were_between_requests(&self) -> bool {
-        self.between_requests >= PAUSES_OF_A_STREAM
-    }
-
     pub fn show_a_stream(&self) -> bool {
-        self.were_between_requests() && !self.is_pooled
+        self.between_requests >= PAUSES_OF_A_STREAM && !self.is_pooled
     }
 
     /// A silence between two requests that lasts this long is the client's, and not its link's.

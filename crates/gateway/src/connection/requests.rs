@@ -48,7 +48,7 @@ impl<S: Socket> Connection<S> {
                 None => (self.session.next(self.input.front(), &backend.front(viewer)), since),
             };
             if step.is_some() {
-                self.note_command(came);
+                self.last_pipeline.note(self.parsed_bytes(), came);
             }
             self.end_watches(step.as_ref(), backend);
             self.note_role();

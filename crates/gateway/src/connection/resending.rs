@@ -24,12 +24,6 @@ const PROMPT: Duration = Duration::from_millis(500);
 const GIVEN_UP_WITHIN: Duration = Duration::from_secs(30);
 /// Long pipelines in a row look like the parts of one, so a part is kept for only this long, or twice that.
 const PARTS_KEPT_FOR: Duration = Duration::from_secs(15);
-/// Blocking redis-py sends a part of its pipeline only when that, or the next request, is longer than this.
-const SHORTEST_PART: u64 = 6000;
-/// A proxy passes bytes on in multiples of this.
-const PROXY_BLOCK: u64 = 512;
-/// After this many parts in a row that look like whole pipelines, they are taken to be.
-const WHOLE_IN_A_ROW: u8 = 4;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// Its latest pipeline, which a pool sends again whole. A part of it ends wherever the gateway has caught up.
@@ -43,8 +37,6 @@ pub(super) struct LastPipeline {
     part_began: Time,
     /// Of the latest part's first command.
     first_end: u64,
-    /// How many parts in a row, before the latest, have looked like whole pipelines.
-    whole_in_a_row: u8,
     /// The next request that starts begins another part.
     pub has_caught_up: bool,
 }
@@ -67,13 +59,10 @@ impl LastPipeline {
         self.part.end == self.first_end
     }
 
-    /// Due for each command, even one with no key, with where it ends. `looks_whole` is about the latest part.
-    fn note(&mut self, end: u64, looks_whole: bool, since: Time) {
+    /// Due for each command, even one with no key, with where it ends.
+    pub fn note(&mut self, end: u64, since: Time) {
         if std::mem::take(&mut self.has_caught_up) {
-            if !self.is_over() {
-                self.whole_in_a_row = if looks_whole { self.whole_in_a_row.saturating_add(1) } else { 0 };
-            }
-            let was_last = self.is_over() || self.whole_in_a_row >= WHOLE_IN_A_ROW;
+            let was_last = self.is_over();
             if was_last || since >= self.kept_since + PARTS_KEPT_FOR {
                 let [latest, _] = std::mem::take(&mut self.writes);
                 (self.writes[1], self.kept_since) = (if was_last { Vec::new() } else { latest }, since);
@@ -81,32 +70,6 @@ impl LastPipeline {
             (self.part.start, self.part_began, self.first_end) = (self.part.end, since, end);
         }
         self.part.end = self.part.end.max(end);
-    }
-}
-
-impl<S: Socket> Connection<S> {
-    /// Due for each command that has been parsed.
-    pub(super) fn note_command(&mut self, since: Time) {
-        let (end, pipeline) = (self.parsed_bytes(), &self.last_pipeline);
-        let looks_whole = pipeline.has_caught_up
-            && self.library.is_pooled
-            && !pipeline.is_over()
-            && self.was_cut_by_nobody(
-                pipeline.part.end - pipeline.part.start,
-                end.saturating_sub(pipeline.part.end),
-            );
-        self.last_pipeline.note(end, looks_whole, since);
-    }
-
-    /// Whether a part ended where neither its library, the network nor a proxy would cut a pipeline.
-    fn was_cut_by_nobody(&self, part_bytes: u64, next_request_bytes: u64) -> bool {
-        // Only asyncio redis-py heeds notices, and it writes a pipeline in one go.
-        let may_be_its_librarys =
-            !self.library.heeds_notices && part_bytes.max(next_request_bytes) > SHORTEST_PART;
-        !may_be_its_librarys
-            && self.pauses.were_between_requests()
-            && !part_bytes.is_multiple_of(PROXY_BLOCK)
-            && self.socket.segment_bytes().is_ok_and(|segment| !part_bytes.is_multiple_of(segment as u64))
     }
 }
 
@@ -211,22 +174,10 @@ mod tests {
         let parts = [(6000, 0), (6000, 0), (100, 1), (6000, 1), (6000, 16), (6000, 31)];
         let remembered = parts.map(|(bytes, second)| {
             (pipeline.has_caught_up, end) = (true, end + bytes);
-            pipeline.note(end, false, Time::from_secs(second));
+            pipeline.note(end, Time::from_secs(second));
             pipeline.writes[0].push(end);
             pipeline.writes.concat().len()
         });
         assert_eq!(remembered, [1, 2, 3, 1, 2, 2]);
-    }
-
-    #[test]
-    fn only_a_run_of_parts_that_look_whole_is_taken_for_separate_pipelines() {
-        let (mut pipeline, mut end) = (LastPipeline::default(), 0);
-        let remembered = [true, true, true, true, true, true, false, true].map(|looks_whole| {
-            (pipeline.has_caught_up, end) = (true, end + 1000);
-            pipeline.note(end, looks_whole, Time::ZERO);
-            pipeline.writes[0].push(end);
-            pipeline.writes.concat().len()
-        });
-        assert_eq!(remembered, [1, 2, 3, 4, 1, 1, 2, 3]);
     }
 }

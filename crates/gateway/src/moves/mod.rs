@@ -91,7 +91,7 @@ pub struct Moves {
     pub(crate) watches: Watches,
     pub(crate) notes: Notes,
     retries: Retries,
-    pub(crate) missed_replies: MissedReplies,
+    pub missed_replies: MissedReplies,
     /// The addresses with a connection in use, each with when it is next to be introduced.
     in_use: BTreeMap<Source, (InUse, Time)>,
     /// Those of them from which ioredis has come.

@@ -136,6 +136,27 @@ fn a_connection_that_is_older_than_a_freeze_starts_nothing_however_late_it_comes
 }
 
 #[test]
+fn a_resent_pipeline_runs_once_however_cleanly_it_was_paced() {
+    for library in ["redis-py", "go-redis"] {
+        let (mut pair, part, parts) = (Pair::new(), [(WRITE, None); 40], 10);
+        let mut first = pair.open(OLD, library);
+        for _ in 0..parts {
+            first.send(&part, pair.now);
+            pair.wait(200);
+        }
+        first.socket.write_all(b"*2\r\n$4\r\nIN").unwrap();
+        pair.wait(100);
+        drop(first);
+        pair.wait(1000);
+        let before = pair.store.clone();
+        assert_eq!(before.values().sum::<u64>(), 40 * parts);
+        let mut second = pair.open(OLD, library);
+        pair.ask(&mut second, &vec![WRITE; 40 * parts as usize]);
+        assert_eq!(pair.store, before, "{library}");
+    }
+}
+
+#[test]
 fn a_stream_is_let_go_soon_after_a_freeze() {
     for library in ["ioredis", "node-redis", "redis-rs"] {
         let mut pair = Pair::new();

@@ -133,7 +133,7 @@ impl Gateway {
         if self.pulse.beat(now) {
             self.clients.iter_mut().for_each(|(_, connection, _)| connection.note_freeze());
         }
-        self.clients.retain_mut(|(_, connection, forwarded)| {
+        let mut is_open = |connection: &mut Connection<End>, forwarded: &mut Forwarded| {
             connection.is_readable |= connection.socket.has_bytes();
             if connection.socket.has_ended() {
                 connection.note_hang_up(false, now);
@@ -172,6 +172,14 @@ impl Gateway {
             connection.review_waits(true, now);
             connection.write(now).expect("a wire doesn't fail");
             !connection.is_finished()
+        };
+        self.clients.retain_mut(|(source, connection, forwarded)| {
+            let is_open = is_open(connection, forwarded);
+            if !is_open && let Some((caller, writes)) = connection.take_missed_writes(*source, |_| false, now)
+            {
+                self.moves.borrow_mut().missed_replies.add(caller, writes, Default::default(), now);
+            }
+            is_open
         });
         has_written
     }

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail
 """One abandoned pipeline costs its client about one pipeline's errors.
 
 Default asyncio redis-py adds to 40 counters in a pipeline, again and again. After 14 s one such call is cancelled, as when a web request
