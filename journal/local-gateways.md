@@ -41,7 +41,18 @@ Going through a request field by field showed more than the rights.
 | The generation, and the open numbers | Could saturate a slot's floor, or make a receipt's key too long, which aborts the member | They have limits |
 | The slot, and the sizes | Put a key in the wrong shard, or beyond the limits | They are checked again |
 
-A token that may write can still delete every key. It can also take so high a generation that other local gateways are refused on that slot. We left that, since such a token can do worse.
+A token that may write can still delete every key.
+
+The generation's limit was at first a constant, 2^48. A guest that claimed it took other gateways' seats, and 4,097 of its sessions raised the floor above the limit. Every honest guest then counted on from there, and had its link cut.
+
+| Option | Verdict |
+|---|---|
+| A higher constant, or one above the slot's newest | A guest claims the limit, or climbs by one with each write |
+| The member lowers the claim | Two copies of a request could get different generations, and the second would pass the floor that the first had left |
+| A floor for each token | It changes the stored list, and leaves the seats to be taken |
+| **Refuse a claim of over 5 minutes past the member's time of day, and name one that would do** | Kept. The floor itself is always allowed, so nobody is shut out. The gateway lowers its generation on that slot alone, so one member's slow clock reaches no other's slots |
+
+A guest can still fill a slot's 4,096 seats. That costs another gateway a round trip, or an `UNCERTAIN` if its write is in doubt just then. The test is `a_guests_generation_costs_no_other_gateway_its_receipt_or_a_write`.
 
 An honest gateway with a clock far ahead would take live gateways' seats, and applications' machines are less looked after than hosts. So a local gateway ranks its session by the orchestrator's time, whenever it has heard that since its machine booted.
 

@@ -61,7 +61,7 @@ pub enum Verdict {
     Early,
     /// Its gateway may have given it up. A new copy shows that it hasn't.
     Late,
-    /// The slot has forgotten the session for good, and knows of none later than this generation.
+    /// The slot has forgotten the session for good, or a guest's generation is too high. It would take the one after this.
     Forgotten {
         newest: u64,
     },

@@ -1,11 +1,13 @@
-//! A copy reaches the primary late: after a later write to another slot, during a cut, or after a recovery.
+//! A copy reaches the primary late: after a later write to another slot, during a cut, or after a recovery. Or it comes
+//! from a guest whose clock is far ahead.
 
 use bytes::Bytes;
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
-use ebb_member::core::{Command, Core, Identity, Outputs};
+use ebb_member::core::{Command, Core, Guest, Identity, Outputs};
 use ebb_protocol::backup::Hold;
 use ebb_protocol::control::{Order, Report, ShardNews};
 use ebb_protocol::format::Features;
+use ebb_protocol::guests::{GuestKeys, Rights, TokenId};
 use ebb_protocol::map::{ActiveEpoch, Epoch, Forced, MapUpdate, Proposal, Replica, ShardRecord};
 use ebb_protocol::operation::{Keys, Lifetime, Operation, Serials, Session, Stamp, Turn};
 use ebb_protocol::recovery::{Decision, next_era};
@@ -13,7 +15,7 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::first_rank;
 use ebb_protocol::store::{Ranks, ReadError, Store};
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
-use ebb_replication::Output;
+use ebb_replication::{MachineClock, Output};
 use ebb_storage::{MemoryDisk, MemoryStore};
 
 const BOOT: BootId = BootId(1);
@@ -175,6 +177,32 @@ impl Cluster {
         (verdict, Turn { number: 1, lifetime, serials, ..Turn::default() })
     }
 
+    /// Of slot 1. Returns `None` if the member would cut the link.
+    fn write_as_guest(
+        &mut self,
+        token: u64,
+        session: Session,
+        (number, is_repeat): (u64, bool),
+    ) -> Option<Verdict> {
+        let turn = Some(Turn { number, is_repeat, ..self.read(0, 1).1 });
+        let (id, stamp) = (CopyId { request: 0, copy: 0 }, Stamp { slot: 1, session, after: 0, turn });
+        let forward = Forward { id, stamp, age_micros: 0, sent: None, operation: Some(write(1)) };
+        let mut guest = Guest::new(GuestKeys::new("key"), TokenId(token));
+        self.members[0].take_from_guest(token, (&mut guest, Rights::Write), forward).ok()?;
+        self.run().pop().map(|answer| answer.verdict)
+    }
+
+    /// As a gateway does, it takes the generation that the slot names.
+    fn runs_for_guest(&mut self, token: u64, session: Session) -> bool {
+        let verdict = match self.write_as_guest(token, session, (1, false)) {
+            Some(Verdict::Forgotten { newest }) => {
+                self.write_as_guest(token, Session { generation: newest + 1, ..session }, (1, false))
+            }
+            verdict => verdict,
+        };
+        matches!(verdict, Some(Verdict::Done(_)))
+    }
+
     /// An epoch's first write is refused once.
     fn write(&mut self, gateway: u64, slot: u16) {
         let is_done = |_| {
@@ -280,6 +308,27 @@ fn a_first_copy_that_arrives_after_its_receipt_is_given_up_lets_no_write_run_aga
         assert_eq!(repeat(&mut cluster, 2, write(1)), Verdict::Uncertain, "request 2 ran twice");
         assert_eq!(late, Verdict::Late);
     }
+}
+
+#[test]
+fn a_guests_generation_costs_no_other_gateway_its_receipt_or_a_write() {
+    let (mut cluster, today) = (Cluster::new(), 1 << 31);
+    cluster.members[0].set_machine_clock(MachineClock { unix: Time::from_secs(today), ..Default::default() });
+    cluster.write(9, 9);
+    let sound = |id| Session { generation: today, id };
+    assert!(cluster.runs_for_guest(1, sound(0)));
+    // A slot gives away no seat while it has few, and gives away any once it has 4,096.
+    for id in 0..4200 {
+        assert!(cluster.runs_for_guest(2, Session { generation: 1 << 48, id }));
+        if id == 200 {
+            assert_eq!(
+                cluster.write_as_guest(1, sound(0), (1, true)),
+                Some(found("")),
+                "the receipt is kept"
+            );
+        }
+    }
+    assert!(cluster.runs_for_guest(1, sound(1)), "another token's gateway can write");
 }
 
 fn read(slot: u16) -> Op {

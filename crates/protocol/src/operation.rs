@@ -82,7 +82,7 @@ pub enum Recall {
     /// It must not run, and there is no reply to give. Either a later request has run, so that its gateway no longer
     /// waits for it, or the gateway was silent for so long that the reply was dropped.
     Unknown,
-    /// The slot will never take another request of this session, and knows of none past this generation.
+    /// The slot has forgotten the session for good, or a guest's generation is too high. It would take the one after this.
     Forgotten {
         newest: u64,
     },
@@ -189,6 +189,9 @@ pub struct Turn {
     pub previewed: Option<u64>,
     /// The gateway may have no room for a reply of more than [`SMALL_REPLY_BYTES`].
     pub wants_preview: bool,
+    /// The member's limit for a guest, which could otherwise make every other session's seat seem unused.
+    #[serde(skip)]
+    pub highest_generation: Option<std::num::NonZero<u64>>,
 }
 
 /// Of one copy of a request, in the count that its member keeps of what it hears and says. That starts at 1.

@@ -192,6 +192,11 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.readings.booted_at = Some(unix);
     }
 
+    /// The later of the machine's and the orchestrator's, or zero before the first heartbeat.
+    pub fn time_of_day(&self) -> Time {
+        self.local.readings.latest_time_of_day(self.local.now)
+    }
+
     /// The largest jump of the time of day that any shard which it leads doubts, in milliseconds.
     pub fn clock_jump(&self) -> Option<i64> {
         let leaders = self.shards.all.values().filter_map(|shard| shard.serving_leader());

@@ -13,6 +13,9 @@
 //! raised generation goes in a small *renewal* row, which is read with the seat's cells. With thousands of gateways, most
 //! writes would otherwise carry a page.
 //!
+//! A guest's generation is held to the time of day, or to the floor if that is higher. So it takes no seat that is in use
+//! until the list is full. One that is too high is refused and not lowered, since all copies of a request must have the same.
+//!
 //! A gateway has its bulky receipts dropped. If it falls silent, the primary drops them. It keeps the last number,
 //! since the gateway may only be frozen.
 //!
@@ -179,9 +182,15 @@ impl Receipts {
         }
         // A seat with a later generation may be a new one, which knows nothing of what ran in the last.
         let has_kept_seat = known.is_some_and(|seat| list.seats[seat].session <= stamp.session);
-        if stamp.turn.is_some() && stamp.session.generation < list.floor && !has_kept_seat {
-            let generations = list.seats.iter().map(|seat| seat.session.generation);
-            return Ok(Recall::Forgotten { newest: generations.fold(list.floor, u64::max) });
+        if let Some(turn) = stamp.turn {
+            let own = known.map_or(0, |seat| list.seats[seat].session.generation);
+            let highest = turn.highest_generation.map_or(u64::MAX, |it| it.get().max(list.floor).max(own));
+            if stamp.session.generation > highest || stamp.session.generation < list.floor && !has_kept_seat {
+                let generations = list.seats.iter().map(|seat| seat.session.generation);
+                let is_too_high = stamp.session.generation > highest;
+                let newest = if is_too_high { highest } else { generations.fold(list.floor, u64::max) };
+                return Ok(Recall::Forgotten { newest: newest.min(highest - 1) });
+            }
         }
         Ok(if stamp.after > last && Guard::Predecessors.holds() { Recall::Early } else { Recall::Due })
     }

@@ -636,8 +636,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
             Verdict::NoRoom => return self.finish(id, Reply::NoRoom),
             Verdict::Forgotten { newest } => {
                 if request.generation == stream.generation {
-                    stream.generation = stream.generation.max(newest).saturating_add(1);
+                    stream.generation = newest.saturating_add(1);
                     self.session.generation = self.session.generation.max(stream.generation);
+                    let is_lowered = stream.generation < request.generation;
+                    stream.lag = if is_lowered { self.session.generation - stream.generation } else { 0 };
                 }
                 if request.copies_in_doubt > 0 && Guard::ForgottenSessions.holds() {
                     let reply = if request.is_in_doubt() { Reply::Uncertain } else { dropped(NO_ANSWER) };
@@ -833,8 +835,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
         }
         let (slot, is_repeat) = (request.slot, request.copies_in_doubt > 0);
         let stream = stream_of(&mut self.streams, slot, self.session);
-        if self.session.generation.saturating_sub(stream.generation) >= RENEWAL_SECONDS {
-            stream.generation = self.session.generation;
+        let renewed = self.session.generation - stream.lag;
+        if renewed.saturating_sub(stream.generation) >= RENEWAL_SECONDS {
+            stream.generation = renewed;
         }
         if !is_repeat {
             request.generation = stream.generation;

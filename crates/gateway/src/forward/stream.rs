@@ -57,6 +57,8 @@ pub(super) struct Stream {
     reads: Reads,
     last_number: u64,
     pub generation: u64,
+    /// By how much the slot has found the session's generation too high.
+    pub lag: u64,
     /// Where the copies that are under way went.
     pub member: Option<MemberId>,
     /// The primary according to a member, which may know before the map does.

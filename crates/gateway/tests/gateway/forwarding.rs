@@ -332,6 +332,20 @@ fn a_forgotten_session_is_renewed_unless_its_write_is_in_doubt() {
 }
 
 #[test]
+fn a_generation_that_a_slot_finds_too_high_is_lowered_there_alone() {
+    let mut gateway = Gateway::new();
+    let generation = |sent: &[(MemberId, Forward<Op>)]| sent[0].1.stamp.session.generation;
+    gateway.submit(1, [Op::Set(7, 1)], &[]);
+    for newest in [1 << 40, 5000] {
+        gateway.answer(Verdict::Forgotten { newest });
+        gateway.wait(Duration::from_millis(50), |_| {});
+    }
+    assert_eq!(generation(&gateway.answer(Verdict::Done("+OK".into()))), 5001);
+    gateway.submit(1, [Op::Set(8, 1)], &[]);
+    assert!(generation(&gateway.answer(Verdict::Done("+OK".into()))) > 1 << 40);
+}
+
+#[test]
 fn the_receipt_of_a_large_reply_is_dropped_soon() {
     let mut gateway = Gateway::new();
     gateway.submit(1, [Op::Set(7, 1)], &[]);

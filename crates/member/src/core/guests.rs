@@ -1,21 +1,21 @@
 //! What a member believes of a [guest](ebb_protocol::guests)'s request.
 //!
 //! A host's gateway is trusted with numbers that others depend on: a session's id and generation, the member's clock and
-//! its serials. A guest's are confined, so that a wrong one gives no other gateway's client a wrong answer.
+//! its serials. A guest's are confined, so that a wrong one gives no other gateway's client a wrong answer or a refusal.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_gateway::wire::{Forward, Verdict};
 use ebb_protocol::guests::{GuestKeys, Rights, TokenId};
-use ebb_protocol::operation::Turn;
+use ebb_protocol::operation::{RENEWAL_SECONDS, Turn};
 
 use super::{Command, Core, LinkId, MemberStore};
 
 const NO_PERMISSION: &[u8] = b"-NOPERM no user of this gateway's token may write\r\n";
-/// Generations count seconds, so no clock comes near it. A slot whose floor had reached the very highest could forget no
-/// more sessions.
-const HIGHEST_GENERATION: u64 = 1 << 48;
+/// How far a generation may be ahead of the time of day. A slot takes only a seat that is much further behind for unused.
+const MOST_SECONDS_AHEAD: u64 = RENEWAL_SECONDS;
 /// Both are far above any gateway's, and within what a receipt's row can hold.
 const HIGHEST_NUMBER: u64 = 1 << 60;
 const MOST_OPEN: u64 = 1 << 22;
@@ -55,15 +55,13 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         let is_too_far = |turn: Turn| {
             turn.number > HIGHEST_NUMBER || turn.number.saturating_sub(turn.oldest_open) > MOST_OPEN
         };
-        if stamp.session.generation > HIGHEST_GENERATION
-            || stamp.turn.is_some_and(is_too_far)
-            || operation.as_mut().is_some_and(|it| !it.vet())
-        {
+        if stamp.turn.is_some_and(is_too_far) || operation.as_mut().is_some_and(|it| !it.vet()) {
             return Err(Malformed);
         }
         stamp.session.id = guest.bind(stamp.session.id);
         self.admission.clock.set(now);
-        if let Some(Turn { lifetime, serials, .. }) = &mut stamp.turn {
+        if let Some(Turn { lifetime, serials, highest_generation, .. }) = &mut stamp.turn {
+            *highest_generation = NonZero::new(self.node.time_of_day().as_secs() + MOST_SECONDS_AHEAD);
             // If the member's clock has stood still, only a host can say so for everybody.
             let ahead = lifetime.sent.saturating_sub(self.admission.clock.now());
             lifetime.sent -= ahead;

@@ -104,6 +104,11 @@ impl Readings {
         Some(micros(self.booted_at?) + self.of(self.me, now)?.uptime.least)
     }
 
+    pub fn latest_time_of_day(&self, now: Time) -> Duration {
+        let own = self.of(self.me, now).map(|own| own.unix.least);
+        Duration::from_micros(own.max(self.of_orchestrator(now)).unwrap_or(0) as u64)
+    }
+
     /// The uptime that the machine itself last showed, unless it has restarted.
     pub(super) fn shown_uptime(&self, member: MemberId, kernel_boot: u64, now: Time) -> Option<Micros> {
         if member == self.me {
