@@ -31,7 +31,7 @@ def protocol(url: str, record: Record) -> None:
         ([b"SET", key, b"v", b"EX", b"0"], "ERR"),
         ([b"APPEND", key, b"v"], "ERR"),
         ([b"MSET", key, b"v", b"{other}k", b"v"], "CROSSSLOT"),
-        ([b"LPUSH", key, b"v"], "ERR"),
+        ([b"LPUSH", key, b"v"], "WRONGTYPE"),
         ([b"INCR", key], "ERR"),
         ([b"STRLEN", key], len(largest)),
         ([b"GET", key], largest),

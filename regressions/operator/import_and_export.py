@@ -49,14 +49,14 @@ with Lab() as lab:
     values |= {b"\xff\r\n": b"\r\n", b"": b"", b"large": random.randbytes(8 << 20)}
     source = valkey(7000)
     lab.expect(imported("--from", "redis://:p%40ss@127.0.0.1:7000")["loaded"] == 0, "an empty server is no error")
-    [source.sadd(f"set{n}", "x") for n in range(3000)]
+    [source.xadd(f"stream{n}", {"name": "x"}) for n in range(3000)]
     lab.expect(
         imported("--from", "redis://:p%40ss@127.0.0.1:7000", code=1)["skipped"] == 3000,
         "a page with no string doesn't end the scan",
     )
     source.flushall()
     source.mset(values), source.set("session", "x", ex=1000)
-    source.hset("user\x1b", "name", "x"), source.set("huge", bytes(9 << 20))
+    source.xadd("user\x1b", {"name": "x"}), source.set("huge", bytes(9 << 20))
     lab.expect(
         imported("--from", "redis://:p%40ss@127.0.0.1:7000", "--dry-run", code=1)["loaded"] and not db.dbsize(),
         "a dry run writes nothing",

@@ -33,7 +33,7 @@ impl Digest {
 
     fn hash(&self, row: &Row) -> Option<u64> {
         let value = row.value.as_ref().filter(|it| !it.has_expired(self.millis))?;
-        Some(xxh3_64_with_seed(&value.bytes, key_hash(row) ^ value.header.deadline.map_or(0, |it| it.get())))
+        Some(xxh3_64_with_seed(&value.bytes, key_hash(row) ^ value.header.seed()))
     }
 
     fn add_hash(&mut self, slot: u16, hash: Option<u64>) {
@@ -107,4 +107,22 @@ fn interleave(tables: &[Table]) -> Vec<(usize, usize)> {
     }
     all.sort_unstable();
     all.into_iter().map(|(_, table, at)| (table, at)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::value::{Header, Value, ValueType};
+
+    use super::*;
+
+    #[test]
+    fn each_type_has_its_own_hash_and_a_strings_is_as_in_earlier_backups() {
+        let hashes = ValueType::ALL.map(|value_type| {
+            let value =
+                Value { header: Header { value_type, deadline: 7.try_into().ok() }, bytes: "v".into() };
+            Digest::new(0).hash(&Row { is_token: false, key: "k".into(), value: Some(value) })
+        });
+        assert_eq!(hashes[0], Some(xxh3_64_with_seed(b"v", xxh3_64_with_seed(b"k", 0) ^ 7)));
+        assert_eq!(std::collections::BTreeSet::from(hashes).len(), hashes.len());
+    }
 }

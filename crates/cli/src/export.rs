@@ -13,7 +13,8 @@ use ebb_protocol::backup::LoggedTime;
 use ebb_protocol::launch::DATA;
 use ebb_protocol::log::Effect;
 use ebb_protocol::recovery::SET_ASIDE;
-use ebb_protocol::value::Value;
+use ebb_protocol::value::{Value, ValueType};
+use ebb_resp::command;
 use jiff::Timestamp;
 
 use crate::output::{self, Progress};
@@ -91,16 +92,25 @@ impl Output {
     }
 
     fn mark(&mut self, mark: &str) -> Result<()> {
-        let written = self.out.write_all(&ebb_resp::command(&[b"ECHO", mark.as_bytes()]));
+        let written = self.out.write_all(&command(&[b"ECHO", mark.as_bytes()]));
         written.and_then(|()| self.out.flush()).with_context(|| self.cut_short())
     }
 
     /// Its deadline is in Unix time.
     fn key(&mut self, key: &[u8], value: &Value) -> io::Result<()> {
         let deadline = value.header.deadline.map(|deadline| deadline.to_string());
-        let expiry = deadline.iter().flat_map(|deadline| [&b"PXAT"[..], deadline.as_bytes()]);
-        let words = Vec::from_iter([b"SET", key, &value.bytes].into_iter().chain(expiry));
-        self.out.write_all(&ebb_resp::command(&words)).map(|()| self.keys += 1)
+        let (deadline, value_type) = (deadline.as_ref().map(String::as_bytes), value.header.value_type);
+        if value_type == ValueType::String {
+            let expiry = deadline.into_iter().flat_map(|deadline| [b"PXAT", deadline]);
+            let words = Vec::from_iter([b"SET", key, &value.bytes].into_iter().chain(expiry));
+            return self.out.write_all(&command(&words)).map(|()| self.keys += 1);
+        }
+        let unreadable = || io::Error::other(format!("this release cannot read {}", key.escape_ascii()));
+        let elements = ebb_resp::command_for(key, value_type, &value.bytes).ok_or_else(unreadable)?;
+        // A transaction, so that a cut export leaves no key without its deadline.
+        let expiry = deadline.map(|deadline| command(&[b"PEXPIREAT", key, deadline])).unwrap_or_default();
+        let commands = [command(&["MULTI"]), command(&[b"DEL", key]), elements, expiry, command(&["EXEC"])];
+        commands.iter().try_for_each(|command| self.out.write_all(command)).map(|()| self.keys += 1)
     }
 
     fn cut_short(&self) -> String {

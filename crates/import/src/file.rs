@@ -1,17 +1,23 @@
 //! Reads an export: RESP commands of the form `SET key value [PXAT milliseconds]`.
 //!
+//! A collection is `MULTI`, `DEL key`, one `HSET`, `SADD`, `ZADD` or `RPUSH`, perhaps `PEXPIREAT key milliseconds`, and `EXEC`.
+//!
 //! `ebb export` puts an `ECHO` before and after them, which any server takes, and which shows whether they are all there.
 
 use std::io::{self, BufRead, Read};
 
 use anyhow::{Context, Result, bail, ensure};
 use ebb_protocol::slots::MAX_VALUE_BYTES;
+use ebb_protocol::value::ValueType;
+use ebb_resp::maker_of;
 
-use crate::{Deadline, Item, VALUE_TOO_LONG, Value};
+use crate::{COLLECTION_TOO_LARGE, Deadline, Item, VALUE_TOO_LONG, Value};
 
 pub const FIRST_MARK: &str = "ebb export begins";
 const LACKS_KEYS: &str = "the export was cut short, so it lacks keys";
 const CUT_SHORT: &str = "the file ends inside it";
+const NO_COLLECTION: &str =
+    "it is not MULTI, DEL, then HSET, SADD, ZADD or RPUSH, [PEXPIREAT] and EXEC, on one key";
 const LONGEST_LINE: u64 = 32;
 
 pub fn last_mark(keys: usize) -> String {
@@ -69,21 +75,64 @@ impl<R: BufRead> Reader<R> {
         if self.input.fill_buf()?.is_empty() {
             return Ok(None);
         }
-        let (words, name) = (self.number(b'*')?, self.word()?.unwrap_or_default());
+        let (words, name) = self.start()?;
         if words == 2 && name == b"ECHO" {
             return Ok(Some(Command::Echo(self.word()?.unwrap_or_default())));
+        } else if words == 1 && name.eq_ignore_ascii_case(b"MULTI") {
+            return self.collection().map(|item| Some(Command::Set(item)));
         }
-        ensure!(name.eq_ignore_ascii_case(b"SET"), "it is {}, and only SET is taken", shown(&name));
+        ensure!(
+            name.eq_ignore_ascii_case(b"SET"),
+            "it is {}, and only SET and MULTI are taken",
+            shown(&name)
+        );
         ensure!(matches!(words, 3 | 5), "it is not SET key value [PXAT milliseconds]");
         let (key, bytes) = (self.word()?.context("its key has over 8 MiB")?, self.word()?);
         let deadline = (words == 5).then(|| self.deadline()).transpose()?;
-        let value = bytes.map(|bytes| Value { bytes, deadline: deadline.map(Deadline::UnixMillis) });
+        let value = bytes.map(|bytes| Value::string(bytes, deadline.map(Deadline::UnixMillis)));
         Ok(Some(Command::Set((key, value.ok_or_else(|| VALUE_TOO_LONG.into())))))
     }
 
+    /// A command's number of words, and its name.
+    fn start(&mut self) -> Result<(u64, Vec<u8>)> {
+        Ok((self.number(b'*')?, self.word()?.unwrap_or_default()))
+    }
+
+    /// What follows `MULTI`.
+    fn collection(&mut self) -> Result<Item> {
+        let is = |name: &[u8], wanted: &str| name.eq_ignore_ascii_case(wanted.as_bytes());
+        ensure!(matches!(self.start()?, (2, name) if is(&name, "DEL")), NO_COLLECTION);
+        let key = self.word()?.context("its key has over 8 MiB")?;
+        let (count, name) = self.start()?;
+        let value_type =
+            ValueType::ALL.into_iter().find(|it| *it != ValueType::String && is(&name, maker_of(*it)));
+        let value_type = value_type.filter(|_| count > 2).context(NO_COLLECTION)?;
+        ensure!(self.word()?.as_ref() == Some(&key), NO_COLLECTION);
+        // One that is far too large is passed over, and not kept.
+        let (mut words, mut room) = (Vec::new(), Some(MAX_VALUE_BYTES));
+        for _ in 2..count {
+            let word = self.word()?;
+            room = room.and_then(|room| room.checked_sub(word.as_ref()?.len() + 2));
+            words.extend(word.filter(|_| room.is_some()));
+        }
+        let (mut next, mut deadline) = (self.start()?, None);
+        if next.0 == 3 && is(&next.1, "PEXPIREAT") {
+            ensure!(self.word()?.as_ref() == Some(&key), NO_COLLECTION);
+            (deadline, next) = (Some(Deadline::UnixMillis(self.time()?)), self.start()?);
+        }
+        ensure!(next.0 == 1 && is(&next.1, "EXEC"), NO_COLLECTION);
+        let words = room.map(|_| words).ok_or_else(|| COLLECTION_TOO_LARGE.into());
+        Ok((key, words.and_then(|words| Value::collection(value_type, words, deadline))))
+    }
+
     fn deadline(&mut self) -> Result<u64> {
-        let (option, time) = (self.word()?.unwrap_or_default(), self.word()?.unwrap_or_default());
+        let option = self.word()?.unwrap_or_default();
         ensure!(option.eq_ignore_ascii_case(b"PXAT"), "it has {}, and only PXAT is taken", shown(&option));
+        self.time()
+    }
+
+    fn time(&mut self) -> Result<u64> {
+        let time = self.word()?.unwrap_or_default();
         decimal(&time).with_context(|| format!("{} is no time in milliseconds", shown(&time)))
     }
 
@@ -148,8 +197,7 @@ mod tests {
 
     #[test]
     fn a_byte_order_mark_and_a_last_empty_line_change_nothing() {
-        let item =
-            |key: &str, bytes: &str, deadline| (key.into(), Ok(Value { bytes: bytes.into(), deadline }));
+        let item = |key: &str, bytes: &str, deadline| (key.into(), Ok(Value::string(bytes.into(), deadline)));
         let expected =
             (vec![item("a", "\r\n", None), item("", "", Some(Deadline::UnixMillis(17)))], String::new());
         assert_eq!(read(&format!("\u{feff}{FIRST}{SECOND}\n")), expected);
@@ -174,6 +222,30 @@ mod tests {
         (1..whole.len()).for_each(|cut| assert_ne!(read(&whole[..cut]).1, "", "{cut}"));
         for part in parts {
             assert_eq!(read(&(whole.replace(&part, "") + &whole)).1, LACKS_KEYS);
+        }
+    }
+
+    #[test]
+    fn a_collection_is_taken_only_whole_and_on_one_key() {
+        let file = |commands: &str| {
+            let words = commands.split("; ").map(|it| ebb_resp::command(&Vec::from_iter(it.split(' '))));
+            String::from_utf8(words.flatten().collect()).unwrap()
+        };
+        let whole = file("MULTI; DEL k; HSET k f v; PEXPIREAT k 17; EXEC");
+        let value =
+            Value::collection(ValueType::Hash, vec!["f".into(), "v".into()], Some(Deadline::UnixMillis(17)));
+        assert_eq!(read(&whole), (vec![("k".into(), value)], String::new()));
+        (1..whole.len()).for_each(|cut| {
+            assert!(
+                matches!(read(&whole[..cut]), (items, error) if items.is_empty() && error.contains(CUT_SHORT))
+            )
+        });
+        for rest in ["SADD j m", "SADD k", "SET k v", "SADD k m; SADD k n", "SADD k m; PEXPIREAT j 1"] {
+            assert!(read(&file(&format!("MULTI; DEL k; {rest}; EXEC"))).1.ends_with(NO_COLLECTION), "{rest}");
+        }
+        for bytes in [1 << 20, 9 << 20] {
+            let (items, _) = read(&file(&format!("MULTI; DEL k; RPUSH k {}; EXEC", "x".repeat(bytes))));
+            assert_eq!(items, [("k".into(), Err(COLLECTION_TOO_LARGE.into()))]);
         }
     }
 

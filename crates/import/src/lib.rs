@@ -1,8 +1,11 @@
 //! Loads keys into a cluster as any client would, from an export or from a Redis or Valkey server.
 
+mod collections;
 mod file;
 mod loader;
 mod server;
+
+use ebb_protocol::value::ValueType;
 
 pub use file::{FIRST_MARK, last_mark, read_export};
 pub use loader::{Loader, Mode, Report, Skipped};
@@ -10,14 +13,32 @@ pub use server::read_server;
 
 const KEY_TOO_LONG: &str = "the key has over 16 KiB";
 const VALUE_TOO_LONG: &str = "its value has over 8 MiB";
+const COLLECTION_TOO_LARGE: &str = "its collection takes over 1 MiB";
 
 /// A key as a source gives it: with its value, or with why it can't be taken.
 pub type Item = (Vec<u8>, Result<Value, String>);
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Value {
-    pub bytes: Vec<u8>,
+    pub value_type: ValueType,
+    /// What follows the key in the command that makes it, such as `SET` or `HSET`.
+    pub words: Vec<Vec<u8>>,
     pub deadline: Option<Deadline>,
+}
+
+impl Value {
+    fn string(bytes: Vec<u8>, deadline: Option<Deadline>) -> Self {
+        Self { value_type: ValueType::String, words: vec![bytes], deadline }
+    }
+
+    fn collection(
+        value_type: ValueType,
+        words: Vec<Vec<u8>>,
+        deadline: Option<Deadline>,
+    ) -> Result<Self, String> {
+        let fits = ebb_resp::fits(value_type, &words);
+        fits.then_some(Self { value_type, words, deadline }).ok_or_else(|| COLLECTION_TOO_LARGE.into())
+    }
 }
 
 /// Neither rests on this machine's time of day.

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use ebb_check::{Connection, Dialler, Value as Reply, write_command};
-use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
+use ebb_protocol::old_receipts::tag_of;
+use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of, slot_of};
+use ebb_protocol::value::ValueType;
 use serde::Serialize;
 
 use crate::server::TIMEOUT;
@@ -20,6 +22,8 @@ const BATCH_BYTES: usize = 1 << 20;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 const MOST_NAMED: usize = 1000;
+/// After a hash tag, the key under which a collection is built before it gets its own. It never outlasts a transaction.
+const SCRATCH: &[u8] = b"\0\xffebb-import-6f1c9a52d07e4b38";
 
 type Batch = Vec<(Vec<u8>, Value)>;
 
@@ -87,7 +91,7 @@ impl Loader {
             Ok(_) if self.target.mode == Mode::DryRun => self.target.report().loaded += 1,
             Ok(value) => {
                 let lane = &mut self.lanes[rank_of(&key) as usize % LANES];
-                lane.bytes += key.len() + value.bytes.len();
+                lane.bytes += key.len() + value.words.iter().map(|word| word.len() + 8).sum::<usize>();
                 lane.batch.push((key, value));
                 if lane.batch.len() >= BATCH_KEYS || lane.bytes >= BATCH_BYTES {
                     lane.bytes = 0;
@@ -164,29 +168,62 @@ impl Target {
             }
         };
         let mut pipeline = Vec::new();
-        for (key, Value { bytes, deadline }) in *keys {
-            let expiry = deadline.map(|deadline| match deadline {
-                Deadline::UnixMillis(time) => ("PXAT", time.to_string()),
-                Deadline::Monotonic(end) => ("PX", ((end - Instant::now()).as_millis() + 1).to_string()),
-            });
-            let mut words = vec![&b"SET"[..], key, bytes];
-            words.extend(expiry.iter().flat_map(|(unit, time)| [unit.as_bytes(), time.as_bytes()]));
-            words.extend((self.mode == Mode::OnlyMissing).then_some(&b"NX"[..]));
-            write_command(&words, &mut pipeline);
-        }
+        let counts = Vec::from_iter(keys.iter().map(|(key, value)| self.write(key, value, &mut pipeline)));
         connection.send_bytes(&pipeline)?;
-        while !keys.is_empty() {
-            match connection.receive()? {
-                Reply::Status(_) => self.report().loaded += 1,
-                Reply::Null => self.report().already_there += 1,
-                Reply::Error(error) => match error.strip_prefix("ERR ") {
+        for count in counts {
+            let replies = (0..count).map(|_| connection.receive()).collect::<Result<Vec<_>, _>>()?;
+            let replies = Vec::from_iter(replies.into_iter().flat_map(|reply| match reply {
+                Reply::Array(replies) => replies,
+                reply => vec![reply],
+            }));
+            let error = replies
+                .iter()
+                .find_map(|it| if let Reply::Error(error) = it { Some(&error[..]) } else { None });
+            match (error, &replies[..]) {
+                // The deadline of the scratch key had passed.
+                (Some("ERR no such key"), _) => self.report().loaded += 1,
+                (Some(error), _) => match error.strip_prefix("ERR ") {
                     Some(reason) => self.skip(&keys[0].0, reason.into()),
-                    None => bail!(error),
+                    None => bail!("{error}"),
                 },
-                _ => bail!("the reply to SET is of no known kind"),
+                // `SET` did nothing, or the scratch key was left to delete.
+                (None, [Reply::Null] | [.., Reply::Integer(1)]) if self.mode == Mode::OnlyMissing => {
+                    self.report().already_there += 1;
+                }
+                (None, _) => self.report().loaded += 1,
             }
             *keys = &keys[1..];
         }
         Ok(())
+    }
+
+    /// Returns the number of commands. Together they are atomic, and may be sent again.
+    fn write(&self, key: &[u8], Value { value_type, words, deadline }: &Value, out: &mut Vec<u8>) -> usize {
+        let expiry = deadline.map(|deadline| match deadline {
+            Deadline::UnixMillis(time) => ("PXAT", "PEXPIREAT", time.to_string()),
+            Deadline::Monotonic(end) => {
+                ("PX", "PEXPIRE", ((end - Instant::now()).as_millis() + 1).to_string())
+            }
+        });
+        let (is_string, only_missing) = (*value_type == ValueType::String, self.mode == Mode::OnlyMissing);
+        let scratch =
+            (only_missing && !is_string).then(|| [b"{", tag_of(slot_of(key)), b"}", SCRATCH].concat());
+        let built = scratch.as_deref().unwrap_or(key);
+        let mut make = vec![ebb_resp::maker_of(*value_type).as_bytes(), built];
+        make.extend(words.iter().map(Vec::as_slice));
+        if is_string {
+            make.extend(expiry.iter().flat_map(|(option, _, time)| [option.as_bytes(), time.as_bytes()]));
+            make.extend(only_missing.then_some(&b"NX"[..]));
+            write_command(&make, out);
+            return 1;
+        }
+        let mut commands = vec![vec![&b"MULTI"[..]], vec![b"DEL", built], make];
+        commands.extend(expiry.iter().map(|(_, name, time)| vec![name.as_bytes(), built, time.as_bytes()]));
+        if only_missing {
+            commands.extend([vec![b"RENAMENX", built, key], vec![b"DEL", built]]);
+        }
+        commands.push(vec![b"EXEC"]);
+        commands.iter().for_each(|words| write_command(words, out));
+        commands.len()
     }
 }

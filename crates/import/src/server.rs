@@ -1,4 +1,4 @@
-//! Reads the strings of a Redis or Valkey server, or of every primary of its cluster. It is a scan, not a snapshot.
+//! Reads the keys of a Redis or Valkey server, or of every primary of its cluster. It is a scan, not a snapshot.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -9,11 +9,12 @@ use redis::{
     Client, Connection, ConnectionAddr, ConnectionInfo, ConnectionLike, IntoConnectionInfo, from_redis_value,
 };
 
+use crate::collections::read_collections;
 use crate::{Deadline, Item, VALUE_TOO_LONG, Value};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(40);
 /// Of the values that are asked for at once.
-const MOST_BYTES: usize = 16 << 20;
+pub(crate) const MOST_BYTES: usize = 16 << 20;
 
 /// A line of `CLUSTER NODES`.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,9 +126,10 @@ fn scan(node: &ConnectionInfo, take: &mut impl FnMut(Item) -> Result<()>) -> Res
         let keys: Vec<Vec<u8>>;
         (cursor, keys) = redis::cmd("SCAN").arg(cursor).arg("COUNT").arg(1000).query(&mut connection)?;
         let (lengths, mut strings, mut bytes) = (ask(&mut connection, &["STRLEN"], &keys)?, Vec::new(), 0);
+        let mut others = Vec::new();
         for (key, length) in keys.into_iter().zip(lengths) {
-            if matches!(&length, redis::Value::ServerError(error) if error.code() == "WRONGTYPE") {
-                take((key, Err("it is not a string".into())))?;
+            if is_wrong_type(&length) {
+                others.push(key);
                 continue;
             }
             let length: usize = from_redis_value(length.extract_error()?)?;
@@ -143,6 +145,7 @@ fn scan(node: &ConnectionInfo, take: &mut impl FnMut(Item) -> Result<()>) -> Res
             }
         }
         read_strings(&mut connection, strings, take)?;
+        read_collections(&mut connection, others, take)?;
         if cursor == 0 {
             return Ok(());
         }
@@ -161,22 +164,39 @@ fn read_strings(
     for key in keys {
         let (bytes, life): (Option<Vec<u8>>, i64) = (from_redis_value(next()?)?, from_redis_value(next()?)?);
         if let Some(bytes) = bytes.filter(|_| life >= -1) {
-            let end = u64::try_from(life).ok().map(|life| now + Duration::from_millis(life));
-            take((key, Ok(Value { bytes, deadline: end.map(Deadline::Monotonic) })))?;
+            take((key, Ok(Value::string(bytes, deadline(now, life)))))?;
         }
     }
     Ok(())
 }
 
-fn ask(connection: &mut Connection, commands: &[&str], keys: &[Vec<u8>]) -> Result<Vec<redis::Value>> {
-    if keys.is_empty() {
-        return Ok(Vec::new());
-    }
+/// `life` is as `PTTL` gave it by `now`.
+pub(crate) fn deadline(now: Instant, life: i64) -> Option<Deadline> {
+    u64::try_from(life).ok().map(|life| Deadline::Monotonic(now + Duration::from_millis(life)))
+}
+
+pub(crate) fn is_wrong_type(reply: &redis::Value) -> bool {
+    matches!(reply, redis::Value::ServerError(error) if error.code() == "WRONGTYPE")
+}
+
+pub(crate) fn ask(
+    connection: &mut Connection,
+    commands: &[&str],
+    keys: &[Vec<u8>],
+) -> Result<Vec<redis::Value>> {
     let mut pipeline = redis::pipe();
     for key in keys {
         commands.iter().for_each(|command| _ = pipeline.cmd(command).arg(key));
     }
-    Ok(connection.req_packed_commands(&pipeline.get_packed_pipeline(), 0, commands.len() * keys.len())?)
+    exchange(connection, &pipeline)
+}
+
+/// An error of one command is its reply.
+pub(crate) fn exchange(connection: &mut Connection, pipeline: &redis::Pipeline) -> Result<Vec<redis::Value>> {
+    if pipeline.is_empty() {
+        return Ok(Vec::new());
+    }
+    Ok(connection.req_packed_commands(&pipeline.get_packed_pipeline(), 0, pipeline.len())?)
 }
 
 #[cfg(test)]

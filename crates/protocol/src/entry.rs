@@ -328,7 +328,7 @@ mod tests {
         let entry = Entry::new(POSITION, &effects, None);
         assert_eq!(entry.encoded(), &b"\x02\xac\x02\x01\x01a\x02\x00\x01\xac\x02\x02xy\x00"[..]);
         assert!(Entry::parse(entry.encoded().clone()).unwrap().effects().eq(effects));
-        assert!(!Entry::is_sound(b"\x02\xac\x02\x01\x01a\x02\x01\x01\xac\x02\x02xy\x00"));
+        assert!(!Entry::is_sound(b"\x02\xac\x02\x01\x01a\x02\x05\x01\xac\x02\x02xy\x00"));
     }
 
     #[test]

@@ -18,8 +18,7 @@ pub fn check(is_unchanged: bool) {
 
 /// `number` is whatever else belongs to the row, such as its rank. `value` is `None` for a deletion.
 pub fn hash_row(number: u64, key: &[u8], value: Option<&Value>) -> u64 {
-    let of_value =
-        |value: &Value| XxHash3_64::oneshot(&value.bytes) ^ value.header.deadline.map_or(0, |it| it.get());
+    let of_value = |value: &Value| XxHash3_64::oneshot(&value.bytes) ^ value.header.seed();
     XxHash3_64::oneshot(key) ^ number ^ value.map_or(0, of_value).rotate_left(32)
 }
 
@@ -57,11 +56,14 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::value::{Header, ValueType};
 
     #[test]
     fn every_part_of_a_row_changes_its_hash() {
         let value = |bytes: &'static str, deadline: u64| Value::new(bytes.into(), deadline.try_into().ok());
+        let header = Header { value_type: ValueType::Hash, deadline: None };
         let hashes = [
+            hash_row(1, b"key", Some(&Value { header, ..value("a", 0) })),
             hash_row(1, b"key", Some(&value("a", 0))),
             hash_row(2, b"key", Some(&value("a", 0))),
             hash_row(1, b"kex", Some(&value("a", 0))),

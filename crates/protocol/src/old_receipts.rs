@@ -17,13 +17,18 @@ static TAGS: LazyLock<Vec<[u8; 2]>> = LazyLock::new(|| {
     tags
 });
 
+/// Between braces, it puts a key in this slot.
+pub fn tag_of(slot: u16) -> &'static [u8] {
+    &TAGS[usize::from(slot)]
+}
+
 pub fn is_old_receipt(key: &[u8]) -> bool {
     let Some([b'{', tag @ .., b'}', _, _, _, _]) = key.strip_prefix(PREFIX) else { return false };
-    tag == TAGS[usize::from(slot_of(tag))]
+    tag == tag_of(slot_of(tag))
 }
 
 pub fn old_receipt_key(slot: u16, lane: u32) -> Vec<u8> {
-    [PREFIX, b"{", &TAGS[usize::from(slot)], b"}", &lane.to_be_bytes()].concat()
+    [PREFIX, b"{", tag_of(slot), b"}", &lane.to_be_bytes()].concat()
 }
 
 #[cfg(test)]

@@ -9,12 +9,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::comparison::{Digest, Marker};
 use crate::copy::{CopyProgress, FilesWanted};
-use crate::expiry::{ClockRecord, Deadline};
+use crate::expiry::ClockRecord;
 use crate::fragments::Fragments;
 use crate::log::{Checksum, Entry, LogShape, Position};
 use crate::read_back::Exclusion;
 use crate::sharding::Sharding;
-use crate::value::{Metadata, Part, Span, Value};
+use crate::value::{Header, Metadata, Part, Span, Value};
 use crate::{BootId, DiskId, ShardId, Time};
 
 pub const HELD_LOG_BYTES: u64 = 64 << 20;
@@ -75,10 +75,31 @@ pub struct ReplicaUsage {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct KeyPage {
     pub keys: Vec<Bytes>,
-    /// Of those that have one, after their places in `keys`. They may have passed.
-    pub deadlines: Vec<(usize, Deadline)>,
+    /// Those that aren't the default one, after their places in `keys`. Their deadlines may have passed.
+    pub headers: Vec<(usize, Header)>,
     /// The rank to go on from, or `None` at the end of the shard.
     pub next_rank: Option<u64>,
+}
+
+impl KeyPage {
+    pub fn of(rows: impl IntoIterator<Item = (Bytes, Header)>, next_rank: Option<u64>) -> Self {
+        let mut page = Self { next_rank, ..Self::default() };
+        rows.into_iter().for_each(|(key, header)| page.push(key, header));
+        page
+    }
+
+    pub fn push(&mut self, key: Bytes, header: Header) {
+        self.headers.extend((header != Header::default()).then_some((self.keys.len(), header)));
+        self.keys.push(key);
+    }
+
+    pub fn into_rows(self) -> impl Iterator<Item = (Bytes, Header)> {
+        let mut headers = self.headers.into_iter().peekable();
+        self.keys
+            .into_iter()
+            .enumerate()
+            .map(move |(place, key)| (key, headers.next_if(|(of, _)| *of == place).unwrap_or_default().1))
+    }
 }
 
 /// A rank and a key, which give a row its place in a tree.

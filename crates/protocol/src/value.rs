@@ -5,11 +5,31 @@ use serde::{Deserialize, Serialize};
 
 use crate::expiry::Deadline;
 
-/// What a value's bytes mean. A build refuses a row of a type that it doesn't know.
+/// What a value's bytes mean. A build refuses a row of a type that it doesn't know. All but strings are
+/// [`Feature::Collections`](crate::format::Feature::Collections), and `ebb_resp` has their layouts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ValueType {
     #[default]
     String,
+    Hash,
+    Set,
+    SortedSet,
+    List,
+}
+
+impl ValueType {
+    pub const ALL: [Self; 5] = [Self::String, Self::Hash, Self::Set, Self::SortedSet, Self::List];
+
+    /// As `TYPE` gives it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::String => "string",
+            Self::Hash => "hash",
+            Self::Set => "set",
+            Self::SortedSet => "zset",
+            Self::List => "list",
+        }
+    }
 }
 
 /// Part of the stored format. The default one isn't stored, so it takes no room in an entry or a table.
@@ -17,6 +37,14 @@ pub enum ValueType {
 pub struct Header {
     pub value_type: ValueType,
     pub deadline: Option<Deadline>,
+}
+
+impl Header {
+    /// What every hash of a row takes of it. Backups keep such hashes, and a string's are those of earlier releases.
+    pub fn seed(self) -> u64 {
+        let Self { value_type, deadline } = self;
+        deadline.map_or(0, Deadline::get) ^ (value_type as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +75,7 @@ pub struct Part {
 }
 
 impl Value {
+    /// A string.
     pub fn new(bytes: Bytes, deadline: Option<Deadline>) -> Self {
         Self { header: Header { deadline, ..Header::default() }, bytes }
     }

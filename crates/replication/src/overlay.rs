@@ -308,11 +308,11 @@ impl<S: Store, R> Keys for View<'_, S, R> {
     }
 
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError> {
-        let KeyPage { mut keys, deadlines, mut next_rank } =
-            self.local.store.scan(self.shard, from_rank, limit)?;
-        for (place, deadline) in deadlines.into_iter().rev() {
-            if self.has_passed(deadline)? {
-                keys.swap_remove(place);
+        let stored = self.local.store.scan(self.shard, from_rank, limit)?;
+        let (mut next_rank, mut rows) = (stored.next_rank, Vec::new());
+        for (key, header) in stored.into_rows() {
+            if !header.deadline.map_or(Ok(false), |deadline| self.has_passed(deadline))? {
+                rows.push((key, header));
             }
         }
         self.has_scanned = true;
@@ -322,23 +322,17 @@ impl<S: Store, R> Keys for View<'_, S, R> {
         let mut pending: Vec<Bytes> = pending.filter(|key| ranks.contains(&rank_of(key))).cloned().collect();
         pending.sort();
         pending.dedup();
-        keys.retain(|key| pending.binary_search(key).is_err());
+        rows.retain(|(key, _)| pending.binary_search(key).is_err());
         for key in pending {
-            if self.look_up(&key)?.is_some() {
-                keys.push(key);
-            }
+            rows.extend(self.look_up(&key)?.map(|value| (key, value.header)));
         }
-        keys.sort_by_cached_key(|key| rank_of(key));
-        if let Some(last) = keys.get(limit.max(1) - 1).map(|key| rank_of(key)) {
-            let kept = keys.partition_point(|key| rank_of(key) <= last);
-            next_rank = keys.get(kept).map(|key| rank_of(key)).or(next_rank);
-            keys.truncate(kept);
+        rows.sort_by_cached_key(|(key, _)| rank_of(key));
+        if let Some(last) = rows.get(limit.max(1) - 1).map(|(key, _)| rank_of(key)) {
+            let kept = rows.partition_point(|(key, _)| rank_of(key) <= last);
+            next_rank = rows.get(kept).map(|(key, _)| rank_of(key)).or(next_rank);
+            rows.truncate(kept);
         }
-        Ok(KeyPage {
-            keys,
-            deadlines: Vec::new(),
-            next_rank: next_rank.or(self.local.store.sharding().has_split().then_some(ranks.end)),
-        })
+        Ok(KeyPage::of(rows, next_rank.or(self.local.store.sharding().has_split().then_some(ranks.end))))
     }
 }
 

@@ -3,18 +3,21 @@
 mod draft;
 mod edit;
 mod expiry;
-mod float;
+pub(crate) mod float;
 mod parse;
 
 use bytes::Bytes;
 use ebb_protocol::slots::MAX_VALUE_BYTES;
-use ebb_protocol::value::{Span, Value};
+use ebb_protocol::value::Span;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::draft::{Draft, MAX_REPLY_BYTES, MAX_REWRITTEN_BYTES, REPLY_TOO_LARGE, Stop};
+use self::draft::Text;
+pub(crate) use self::draft::{Draft, MAX_REPLY_BYTES, MAX_REWRITTEN_BYTES, REPLY_TOO_LARGE, Stop, lone_get};
 pub(crate) use self::expiry::Unit;
 use self::expiry::{Expiry, OnlyIf, When};
+use crate::collection::Invocation;
 use crate::reply::{OK, Reply};
+use crate::table::{Keys, keys_of};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -48,6 +51,7 @@ pub(crate) enum Command {
     MSetNx(Vec<Bytes>),
     /// Needs no data. Inside a transaction it still takes its place among the replies. Encoded.
     Answered(Bytes),
+    Collection(Invocation),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,45 +67,54 @@ impl Command {
         self.keys().next()
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+    pub fn keys(&self) -> Keys<'_> {
         use Command::*;
-        let one = |key| std::slice::from_ref(key).iter().step_by(1);
+        let one = |key| keys_of(std::slice::from_ref(key), 1);
         match self {
             Get(key) | GetDel(key) | GetEx(key, _) | GetRange(key, ..) | StrLen(key) | Type(key) => one(key),
             Set { key, .. } | SetRange(key, ..) | DelIfEq(key, _) | Add(key, _) | AddFloat(key, _) => {
                 one(key)
             }
             Expire(key, ..) | Persist(key) | Ttl(key, _) => one(key),
-            Del(keys) | Exists(keys) | MGet(keys) => keys.iter().step_by(1),
-            MSet(pairs) | MSetNx(pairs) => pairs.iter().step_by(2),
-            Answered(_) => [].iter().step_by(1),
+            Del(keys) | Exists(keys) | MGet(keys) => keys_of(keys, 1),
+            MSet(pairs) | MSetNx(pairs) => keys_of(pairs, 2),
+            Answered(_) => keys_of(&[], 1),
+            Collection(invocation) => invocation.keys(),
         }
     }
 
     pub fn may_write(&self) -> bool {
         use Command::*;
-        !matches!(
-            self,
-            Get(_) | GetRange(..) | Exists(_) | StrLen(_) | Type(_) | Ttl(..) | MGet(_) | Answered(_)
-        )
+        match self {
+            Get(_) | GetRange(..) | Exists(_) | StrLen(_) | Type(_) | Ttl(..) | MGet(_) | Answered(_) => {
+                false
+            }
+            Collection(invocation) => invocation.verb.may_write(),
+            _ => true,
+        }
     }
 
     pub fn may_return_values(&self) -> bool {
         use Command::*;
-        matches!(
-            self,
-            Get(_) | MGet(_) | GetDel(_) | GetEx(..) | GetRange(..) | Set { returns_old: true, .. }
-        )
+        match self {
+            Get(_) | MGet(_) | GetDel(_) | GetEx(..) | GetRange(..) | Set { returns_old: true, .. } => true,
+            Collection(invocation) => invocation.verb.may_return_values(),
+            _ => false,
+        }
     }
 
     /// A new deadline does, since the value is written again with it.
     pub fn may_add_data(&self) -> bool {
-        self.may_write() && !matches!(self, Self::Del(_) | Self::GetDel(_) | Self::DelIfEq(..))
+        match self {
+            Self::Del(_) | Self::GetDel(_) | Self::DelIfEq(..) => false,
+            Self::Collection(invocation) => invocation.verb.may_add_data(),
+            _ => self.may_write(),
+        }
     }
 
     /// Whether only a run can tell if it adds data.
     pub fn is_judged_by_effects(&self) -> bool {
-        false
+        matches!(self, Self::Collection(invocation) if invocation.verb.may_add_data())
     }
 
     /// The zeros that it may write, beyond all that it carries and reads.
@@ -121,25 +134,29 @@ impl Command {
         Ok(match self {
             Self::Get(key) => get(keys, key)?,
             Self::Set { key, value, condition, returns_old, expiry } => {
+                // Valkey finds a wrong time before a wrong type.
+                let deadline = if let Expiry::At(when) = expiry { when.deadline(keys)? } else { None };
+                let has_ended = matches!(expiry, Expiry::At(_)) && deadline.is_none();
                 let old = match condition {
-                    _ if *returns_old => keys.get(key)?,
+                    _ if *returns_old => keys.string(key)?,
                     Condition::Equals(expected) => keys.head(key, expected.len())?,
-                    // A plain SET never reads, so it never waits for the disk.
-                    Condition::Always if *expiry != Expiry::Kept => None,
-                    _ => keys.head(key, 0)?,
-                };
-                let new = match expiry {
-                    Expiry::Never => Some(value.clone().into()),
-                    Expiry::Kept => {
-                        Some(Value::new(value.clone(), old.as_ref().and_then(|old| old.header.deadline)))
-                    }
-                    Expiry::At(when) => when.deadline(keys)?.map(|it| Value::new(value.clone(), Some(it))),
+                    _ => None,
                 };
                 let old = old.map(|old| old.bytes);
-                let allowed = condition.holds(old.as_ref());
-                // A time that has come deletes the key. If there was none, that is no change to a watcher.
-                if allowed && (new.is_some() || keys.metadata(key)?.is_some()) {
-                    keys.set(key.clone(), new);
+                let allowed = match condition {
+                    // A plain SET never reads, so it never waits for the disk.
+                    Condition::Always => true,
+                    Condition::Absent => keys.presence(key)?.is_none(),
+                    Condition::Present => keys.presence(key)?.is_some(),
+                    Condition::Equals(expected) => old.as_ref() == Some(expected),
+                };
+                if allowed && has_ended {
+                    // If there was no key, that is no change to a watcher.
+                    delete(keys, std::slice::from_ref(key))?;
+                } else if allowed {
+                    let kept = if *expiry == Expiry::Kept { keys.presence(key)? } else { None };
+                    let deadline = kept.map_or(deadline, |old| old.deadline);
+                    keys.put_string(key.clone(), Text { bytes: value.clone(), deadline });
                 }
                 match (returns_old, allowed) {
                     (true, _) => keys.reply_with(old)?,
@@ -150,7 +167,7 @@ impl Command {
             Self::GetDel(key) => {
                 let reply = get(keys, key)?;
                 if let Reply::Bulk(_) = reply {
-                    keys.set(key.clone(), None);
+                    keys.delete(key);
                 }
                 reply
             }
@@ -163,7 +180,7 @@ impl Command {
                 reply
             }
             Self::GetRange(key, first, last) => {
-                let part = keys.part(key, Span { first: *first, last: *last })?;
+                let part = keys.substring(key, Span { first: *first, last: *last })?;
                 keys.reply_with(Some(part.map(|part| part.bytes).unwrap_or_default()))?
             }
             Self::SetRange(key, offset, part) => edit::set_range(keys, key, *offset, part)?,
@@ -171,20 +188,20 @@ impl Command {
             Self::DelIfEq(key, expected) => {
                 let is_equal = keys.head(key, expected.len())?.is_some_and(|value| value.bytes == expected);
                 if is_equal {
-                    keys.set(key.clone(), None);
+                    keys.delete(key);
                 }
                 Reply::Integer(is_equal.into())
             }
             Self::Exists(names) => Reply::Integer(count_present(keys, names.iter())?),
-            Self::StrLen(key) => Reply::Integer(keys.metadata(key)?.map_or(0, |value| value.size as i64)),
-            Self::Type(key) => Reply::Status(keys.metadata(key)?.map_or("none", |_| "string")),
+            Self::StrLen(key) => Reply::Integer(keys.string_length(key)? as i64),
+            Self::Type(key) => Reply::Status(keys.presence(key)?.map_or("none", |it| it.value_type.name())),
             Self::Add(key, amount) => edit::add(keys, key, *amount)?,
             Self::AddFloat(key, amount) => edit::add_float(keys, key, amount)?,
             Self::Expire(key, when, only_if) => expiry::expire(keys, key, *when, *only_if)?,
             Self::Persist(key) => Reply::Integer(expiry::persist(keys, key)?.into()),
             Self::Ttl(key, unit) => expiry::time_to_live(keys, key, *unit)?,
             Self::MGet(names) => {
-                Reply::Array(names.iter().map(|key| get(keys, key)).collect::<Result<_, _>>()?)
+                Reply::Array(names.iter().map(|key| get_or_null(keys, key)).collect::<Result<_, _>>()?)
             }
             Self::MSet(pairs) => {
                 set_all(keys, pairs);
@@ -198,26 +215,16 @@ impl Command {
                 Reply::Integer(all_absent.into())
             }
             Self::Answered(reply) => Reply::Encoded(reply.clone()),
+            Self::Collection(invocation) => invocation.run(keys)?,
         })
-    }
-}
-
-impl Condition {
-    fn holds(&self, value: Option<&Bytes>) -> bool {
-        match self {
-            Self::Always => true,
-            Self::Absent => value.is_none(),
-            Self::Present => value.is_some(),
-            Self::Equals(expected) => value == Some(expected),
-        }
     }
 }
 
 fn delete(keys: &mut Draft, names: &[Bytes]) -> Result<i64, Stop> {
     let mut deleted = 0;
     for key in names {
-        if keys.metadata(key)?.is_some() {
-            keys.set(key.clone(), None);
+        if keys.presence(key)?.is_some() {
+            keys.delete(key);
             deleted += 1;
         }
     }
@@ -225,16 +232,24 @@ fn delete(keys: &mut Draft, names: &[Bytes]) -> Result<i64, Stop> {
 }
 
 fn count_present<'a>(keys: &mut Draft, names: impl Iterator<Item = &'a Bytes>) -> Result<i64, Stop> {
-    names.map(|key| Ok(i64::from(keys.metadata(key)?.is_some()))).sum()
+    names.map(|key| Ok(i64::from(keys.presence(key)?.is_some()))).sum()
 }
 
 fn get(keys: &mut Draft, key: &Bytes) -> Result<Reply, Stop> {
-    let value = keys.get(key)?;
+    let value = keys.string(key)?;
     keys.reply_with(value.map(|value| value.bytes))
+}
+
+/// A key of another type counts as absent.
+fn get_or_null(keys: &mut Draft, key: &Bytes) -> Result<Reply, Stop> {
+    match get(keys, key) {
+        Err(Stop::Error(_)) => Ok(Reply::Null),
+        outcome => outcome,
+    }
 }
 
 fn set_all(keys: &mut Draft, pairs: &[Bytes]) {
     for pair in pairs.chunks_exact(2) {
-        keys.set(pair[0].clone(), Some(pair[1].clone().into()));
+        keys.put_string(pair[0].clone(), Text::lasting(pair[1].clone()));
     }
 }

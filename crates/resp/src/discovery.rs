@@ -6,7 +6,7 @@ use ebb_protocol::slots::slot_of;
 
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, OK, Reply};
-use crate::table::{self, COMMANDS, Query, Spec, is, unknown_subcommand};
+use crate::table::{self, Query, Spec, is, unknown_subcommand};
 use crate::{Readiness, Server, glob};
 
 /// The Redis release whose replies Ebb's follow. Clients choose their features by it.
@@ -84,16 +84,16 @@ fn cluster(subcommand: &[u8], arguments: &[Bytes], asker: Asker, server: &dyn Se
 }
 
 fn command(arguments: &[Bytes]) -> Reply {
-    let describe_all = || Reply::Array(COMMANDS.iter().map(Spec::describe).collect());
+    let describe_all = || Reply::Array(table::all().map(Spec::describe).collect());
     let Some((subcommand, arguments)) = arguments.split_first() else { return describe_all() };
     match arguments {
         [] if is(subcommand, "info") => describe_all(),
         names if is(subcommand, "info") && names.len() <= 1000 => Reply::Array(
             names.iter().map(|name| table::find(name).map_or(Reply::Null, Spec::describe)).collect(),
         ),
-        [] if is(subcommand, "count") => Reply::Integer(COMMANDS.len() as i64),
+        [] if is(subcommand, "count") => Reply::Integer(table::all().count() as i64),
         [] if is(subcommand, "list") => {
-            Reply::Array(COMMANDS.iter().map(|spec| Reply::bulk(spec.name)).collect())
+            Reply::Array(table::all().map(|spec| Reply::bulk(spec.name)).collect())
         }
         [name, arguments @ ..] if is(subcommand, "getkeys") => match table::look_up(name, arguments) {
             Ok(spec) if spec.keys(arguments).next().is_none() => {

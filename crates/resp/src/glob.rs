@@ -13,11 +13,19 @@ pub(crate) fn check_size(bytes: usize) -> Result<(), Reply> {
 }
 
 /// Takes at most pattern length times text length steps, whatever the pattern.
-pub fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
+pub fn matches(pattern: &[u8], text: &[u8]) -> bool {
+    matches_within(pattern, text, &mut { usize::MAX })
+}
+
+/// Takes its steps from `steps`. Its answer means nothing if that leaves none.
+pub(crate) fn matches_within(mut pattern: &[u8], mut text: &[u8], steps: &mut usize) -> bool {
     // Only the latest star ever needs to take more text.
     let mut last_star: Option<(&[u8], &[u8])> = None;
     while let [byte, later_text @ ..] = text {
-        if let [b'*', after @ ..] = pattern {
+        *steps = steps.saturating_sub(if pattern.starts_with(b"[") { pattern.len() } else { 1 });
+        if *steps == 0 {
+            return false;
+        } else if let [b'*', after @ ..] = pattern {
             last_star = Some((after, later_text));
             pattern = after;
         } else if let Some(after) = match_one(pattern, *byte) {
@@ -29,6 +37,7 @@ pub fn matches(mut pattern: &[u8], mut text: &[u8]) -> bool {
             return false;
         }
     }
+    *steps = steps.saturating_sub(pattern.len());
     pattern.iter().all(|&byte| byte == b'*')
 }
 

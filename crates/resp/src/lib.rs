@@ -4,13 +4,16 @@
 //! a finished reply, or a [`Request`] to run on a shard, whose outcome goes through [`encode`]. The gateway
 //! sends replies in the order of the steps.
 
+mod collection;
 mod command;
 mod discovery;
+mod double;
 mod glob;
 mod hand_over;
 mod inline;
 mod inspection;
 mod join;
+mod kept;
 mod login;
 mod once;
 mod parser;
@@ -32,6 +35,7 @@ use ebb_protocol::format::Features;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::users::Users;
 
+pub use collection::{MAX_COLLECTION_BYTES, command_for, fits, maker_of};
 pub use ebb_protocol::old_receipts::is_old_receipt;
 pub use glob::matches;
 pub use hand_over::migration_notice;

@@ -7,8 +7,8 @@ use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Draft, Stop};
-use crate::parser::parse_integer;
-use crate::reply::{Protocol, Reply};
+use crate::kept::Kept;
+use crate::reply::Reply;
 
 const DIGEST_BYTES: usize = 8;
 
@@ -37,8 +37,7 @@ impl Once {
     pub fn run(
         &self,
         keys: &mut Draft,
-        protocol: Protocol,
-        work: impl FnOnce(&mut Draft, Protocol) -> Result<Reply, Stop>,
+        work: impl FnOnce(&mut Draft) -> Result<Reply, Stop>,
     ) -> Result<Reply, Stop> {
         let kept = match keys.token(&self.token)? {
             Some(kept) if kept.starts_with(&self.digest) => {
@@ -48,16 +47,14 @@ impl Once {
             Some(kept) if kept.is_empty() => return Ok(Reply::error(MAY_BE_LOST)),
             Some(_) => return Ok(Reply::error("ERR this token of ONCE was used with another command")),
             None => {
-                // A repeat may come on a connection of either version.
                 let mut kept = BytesMut::from(&self.digest[..]);
-                work(keys, Protocol::Resp2)?.write(Protocol::Resp2, &mut kept);
+                Kept::encode(&work(keys)?, &mut kept);
                 let kept = kept.freeze();
                 keys.keep_token(self.token, kept.clone())?;
                 kept
             }
         };
-        let reply = kept.slice(DIGEST_BYTES..);
-        Ok(Reply::Encoded(if protocol == Protocol::Resp3 { to_resp3(&reply) } else { reply }))
+        Ok(Reply::Kept(Kept(kept.slice(DIGEST_BYTES..))))
     }
 }
 
@@ -69,17 +66,4 @@ fn hash<'a, const BYTES: usize>(words: impl IntoIterator<Item = &'a [u8]>) -> [u
         context.update(word);
     }
     *context.finish().as_ref().first_chunk().expect("SHA-256 has 32 bytes")
-}
-
-/// The replies of commands on keys differ between the versions only in their nulls.
-fn to_resp3(mut resp2: &[u8]) -> Bytes {
-    let mut resp3 = Vec::with_capacity(resp2.len());
-    while let Some(line) = resp2.split_inclusive(|&byte| byte == b'\n').next() {
-        let bulk = line.strip_prefix(b"$").and_then(|length| parse_integer(length.trim_ascii_end()));
-        let payload = bulk.and_then(|length| usize::try_from(length).ok()).map_or(0, |length| length + 2);
-        let (part, rest) = resp2.split_at((line.len() + payload).min(resp2.len()));
-        resp3.extend_from_slice(if bulk == Some(-1) { b"_\r\n" } else { part });
-        resp2 = rest;
-    }
-    resp3.into()
 }

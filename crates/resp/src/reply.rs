@@ -8,6 +8,8 @@ use ebb_protocol::expiry::Deadline;
 use ebb_protocol::operation::Outcome;
 use serde::{Deserialize, Serialize};
 
+use crate::kept::Kept;
+
 /// The protocol version that a connection chose with `HELLO`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Protocol {
@@ -40,6 +42,8 @@ pub enum Reply {
     /// Lines for a person to read.
     Text(String),
     Null,
+    /// Where an array was due.
+    NullArray,
     /// To an `EXEC` whose watched keys may have changed.
     Aborted,
     Array(Vec<Reply>),
@@ -47,6 +51,9 @@ pub enum Reply {
     Map(Vec<(&'static str, Reply)>),
     /// A map's keys and values, alternating.
     Pairs(Vec<Reply>),
+    /// Elements and their values, alternating. RESP3 makes an array of each two.
+    Couples(Vec<Reply>),
+    Kept(Kept),
     /// Already encoded, in the connection's version or in a form that both share.
     Encoded(Bytes),
 }
@@ -55,6 +62,9 @@ pub(crate) const OK: Reply = Reply::Status("OK");
 pub(crate) const SYNTAX_ERROR: Reply = Reply::Error(Cow::Borrowed("ERR syntax error"));
 pub(crate) const NOT_AN_INTEGER: Reply =
     Reply::Error(Cow::Borrowed("ERR value is not an integer or out of range"));
+pub(crate) const WRONG_TYPE: Reply =
+    Reply::Error(Cow::Borrowed("WRONGTYPE Operation against a key holding the wrong kind of value"));
+pub(crate) const NO_SUCH_KEY: Reply = Reply::Error(Cow::Borrowed("ERR no such key"));
 pub(crate) const CROSS_SLOT: Reply =
     Reply::Error(Cow::Borrowed("CROSSSLOT Keys in request don't hash to the same slot"));
 
@@ -91,8 +101,10 @@ impl Reply {
     pub fn value_bytes(&self) -> usize {
         match self {
             Self::Bulk(bytes) | Self::Encoded(bytes) | Self::Verbatim(bytes) => bytes.len(),
-            Self::Line(bytes) | Self::BigNumber(bytes) => bytes.len(),
-            Self::Array(items) | Self::Set(items) | Self::Pairs(items) => {
+            Self::Line(bytes) | Self::BigNumber(bytes) | Self::Double(bytes) | Self::Kept(Kept(bytes)) => {
+                bytes.len()
+            }
+            Self::Array(items) | Self::Set(items) | Self::Pairs(items) | Self::Couples(items) => {
                 items.iter().map(Self::value_bytes).sum()
             }
             _ => 0,
@@ -127,6 +139,10 @@ impl Reply {
         Self::Bulk(text.into())
     }
 
+    pub(crate) fn double(number: f64) -> Self {
+        Self::Double(crate::double::print(number).into())
+    }
+
     pub(crate) fn optional(value: Option<Bytes>) -> Self {
         value.map_or(Self::Null, Self::Bulk)
     }
@@ -158,8 +174,15 @@ impl Reply {
             Self::Text(text) if resp3 => write_blob(b'=', format!("txt:{text}").as_bytes(), out),
             Self::Text(text) => write_blob(b'$', text.as_bytes(), out),
             Self::Null => out.put_slice(if resp3 { b"_\r\n" } else { b"$-1\r\n" }),
-            Self::Aborted => out.put_slice(if resp3 { b"_\r\n" } else { b"*-1\r\n" }),
-            Self::Array(items) | Self::Set(items) | Self::Pairs(items) => {
+            Self::Aborted | Self::NullArray => out.put_slice(if resp3 { b"_\r\n" } else { b"*-1\r\n" }),
+            Self::Couples(items) if resp3 => {
+                write_number(b'*', items.len() / 2, out);
+                for couple in items.chunks(2) {
+                    write_number(b'*', 2, out);
+                    couple.iter().for_each(|item| item.write(protocol, out));
+                }
+            }
+            Self::Array(items) | Self::Set(items) | Self::Pairs(items) | Self::Couples(items) => {
                 let (marker, length) = match self {
                     Self::Set(_) if resp3 => (b'~', items.len()),
                     Self::Pairs(_) if resp3 => (b'%', items.len() / 2),
@@ -178,6 +201,7 @@ impl Reply {
                     value.write(protocol, out);
                 }
             }
+            Self::Kept(kept) => kept.write(protocol, out),
             Self::Encoded(bytes) => out.put_slice(bytes),
         }
     }

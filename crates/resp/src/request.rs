@@ -4,9 +4,10 @@ use bytes::Bytes;
 use ebb_protocol::operation::{Keys, Operation};
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::ReadError;
+use ebb_protocol::value::ValueType;
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Command, Draft, MAX_REWRITTEN_BYTES, Stop};
+use crate::command::{Command, Draft, MAX_REWRITTEN_BYTES, Stop, lone_get};
 use crate::once::Once;
 use crate::reply::{Protocol, Reply};
 use crate::scan::Page;
@@ -22,6 +23,9 @@ pub struct Request {
     pub(crate) protocol: Protocol,
     pub(crate) bytes: usize,
     pub(crate) work: Work,
+    /// Of its random choices. Its member sets it.
+    #[serde(skip)]
+    pub(crate) seed: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,6 +34,8 @@ pub(crate) enum Work {
     Transaction(Option<Box<Once>>, Vec<Call>, Vec<Watched>),
     Scan(Page),
     Watch(Vec<Bytes>, #[serde(skip)] States),
+    /// With only the keys of one type.
+    ScanOf(Page, ValueType),
     /// It never leaves the gateway, which sends a part to each slot.
     #[serde(skip)]
     AcrossSlots(Command),
@@ -45,7 +51,7 @@ impl Work {
         match self {
             Self::One(call) => std::slice::from_ref(call),
             Self::Transaction(_, calls, _) => calls,
-            Self::Scan(_) | Self::Watch(..) | Self::AcrossSlots(_) => &[],
+            Self::Scan(_) | Self::ScanOf(..) | Self::Watch(..) | Self::AcrossSlots(_) => &[],
         }
     }
 }
@@ -64,9 +70,9 @@ impl From<Command> for Call {
 }
 
 impl Call {
-    fn run(&self, keys: &mut Draft, protocol: Protocol) -> Result<Reply, Stop> {
+    fn run(&self, keys: &mut Draft) -> Result<Reply, Stop> {
         match &self.once {
-            Some(once) => once.run(keys, protocol, |keys, _| self.command.run(keys)),
+            Some(once) => once.run(keys, |keys| self.command.run(keys)),
             None => self.command.run(keys),
         }
     }
@@ -82,7 +88,12 @@ impl Request {
     pub fn set(key: Bytes, value: Bytes) -> Self {
         let (slot, bytes) = (slot_of(&key), key.len() + value.len());
         let set = Command::plain_set(key, value);
-        Self { name: "set", slot, protocol: Protocol::Resp2, bytes, work: Work::One(set.into()) }
+        Self { name: "set", slot, protocol: Protocol::Resp2, bytes, work: Work::One(set.into()), seed: 0 }
+    }
+
+    /// Every copy of a request must get the same seed, so that it has the reply of its preview.
+    pub fn seed(&mut self, seed: u64) {
+        self.seed = seed;
     }
 
     /// Of its command, in lower case. Only its gateway knows it.
@@ -101,12 +112,12 @@ impl Request {
     }
 
     pub fn begins_a_scan(&self) -> bool {
-        matches!(&self.work, Work::Scan(page) if page.is_first())
+        matches!(&self.work, Work::Scan(page) | Work::ScanOf(page, _) if page.is_first())
     }
 
     /// Clients don't follow a redirected `SCAN`.
     pub fn is_scan(&self) -> bool {
-        matches!(self.work, Work::Scan(_))
+        matches!(self.work, Work::Scan(_) | Work::ScanOf(..))
     }
 
     pub fn is_transaction(&self) -> bool {
@@ -176,7 +187,7 @@ impl Request {
         if self.is_judged_by_effects() {
             // One that meets a limit writes nothing.
             let mut adds_data = false;
-            Draft::run(keys, |keys| {
+            Draft::run(keys, self.seed, |keys| {
                 self.run_calls(keys)?;
                 adds_data = keys.adds_data()?;
                 Err(Stop::Error(Reply::Null))
@@ -185,7 +196,7 @@ impl Request {
         }
         let mut is_needed = true;
         // For its limit on reads.
-        Draft::run(keys, |keys| {
+        Draft::run(keys, self.seed, |keys| {
             is_needed = match &self.work {
                 Work::Transaction(Some(once), ..) => keys.token(&once.token)?.is_none(),
                 _ => self.calls().iter().try_fold(false, |is_needed, call| match &call.once {
@@ -236,7 +247,7 @@ impl Request {
 
     fn run_calls(&self, keys: &mut Draft) -> Result<Reply, Stop> {
         let Work::Transaction(once, calls, watched) = &self.work else {
-            return self.calls()[0].run(keys, self.protocol);
+            return self.calls()[0].run(keys);
         };
         for watched in watched {
             // A repeat gets its first reply, whatever has changed since. An abort leaves the token unused.
@@ -247,12 +258,12 @@ impl Request {
                 }
             }
         }
-        let run_all = |keys: &mut Draft, protocol| {
-            calls.iter().map(|call| call.run(keys, protocol)).collect::<Result<_, _>>().map(Reply::Array)
+        let run_all = |keys: &mut Draft| {
+            calls.iter().map(|call| call.run(keys)).collect::<Result<_, _>>().map(Reply::Array)
         };
         match once {
-            Some(once) => once.run(keys, self.protocol, run_all),
-            None => run_all(keys, self.protocol),
+            Some(once) => once.run(keys, run_all),
+            None => run_all(keys),
         }
     }
 }
@@ -274,13 +285,11 @@ impl Operation for Request {
 
     fn run(&self, keys: &mut dyn Keys) -> Result<Reply, ReadError> {
         match &self.work {
-            // The commonest request needs no draft: it writes nothing, and one value is within every limit.
-            Work::One(Call { once: None, command: Command::Get(key) }) => {
-                Ok(Reply::optional(keys.value(key)?.map(|value| value.bytes)))
-            }
-            Work::One(_) | Work::Transaction(..) => Draft::run(keys, |keys| self.run_calls(keys)),
-            Work::Scan(page) => page.run(keys),
-            Work::Watch(names, _) => Draft::run(keys, |keys| watch::watch(keys, names)),
+            Work::One(Call { once: None, command: Command::Get(key) }) => lone_get(keys, key),
+            Work::One(_) | Work::Transaction(..) => Draft::run(keys, self.seed, |keys| self.run_calls(keys)),
+            Work::Scan(page) => page.run(keys, None),
+            Work::ScanOf(page, wanted) => page.run(keys, Some(*wanted)),
+            Work::Watch(names, _) => Draft::run(keys, self.seed, |keys| watch::watch(keys, names)),
             Work::AcrossSlots(_) => unreachable!("a gateway splits it"),
         }
     }

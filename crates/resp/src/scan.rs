@@ -1,21 +1,24 @@
 //! `SCAN`, a page of one shard at a time. The server keeps nothing between pages: a cursor is a key's rank.
 
 use bytes::Bytes;
+use ebb_protocol::format::Feature;
 use ebb_protocol::old_receipts::is_old_receipt;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::slots::{SLOTS, first_rank, hash_tag, rank_of, slot_of, slot_of_rank};
 use ebb_protocol::store::{KeyPage, ReadError};
+use ebb_protocol::value::ValueType;
 use serde::{Deserialize, Serialize};
 
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Reply, SYNTAX_ERROR};
+use crate::request::Work;
 use crate::table::is;
 use crate::{Server, discovery, glob};
 
 /// A page is read while the member does nothing else, so `COUNT` is capped.
 const MAX_COUNT: i64 = 1000;
 /// A page also ends once its keys may take this many steps to match.
-const MAX_MATCH_STEPS: usize = 32 << 20;
+pub(crate) const MAX_MATCH_STEPS: usize = 32 << 20;
 
 /// One page from one shard.
 #[derive(Debug, Serialize, Deserialize)]
@@ -35,9 +38,9 @@ pub(crate) struct Page {
 }
 
 impl Page {
-    /// The next page of a client's scan. `Err` is the whole reply, when no shard needs to be read.
-    pub fn plan(arguments: &[Bytes], server: &dyn Server) -> Result<Self, Reply> {
-        let (page, sharding) = (Self::parse(arguments)?, discovery::sharding(server)?);
+    /// The next page of a client's scan, with its slot. `Err` is the whole reply, when no shard needs to be read.
+    pub fn plan(arguments: &[Bytes], server: &dyn Server) -> Result<(u16, Work), Reply> {
+        let ((page, wanted), sharding) = (Self::parse(arguments)?, discovery::sharding(server)?);
         let pinned = page.pattern.as_deref().and_then(slot_of_pattern);
         let slots = server.scanned_slots().unwrap_or(0..=SLOTS as u16 - 1);
         let slot = pinned.unwrap_or(page.slot.max(*slots.start()));
@@ -48,7 +51,15 @@ impl Page {
         let next_slot = pinned.unwrap_or(*shard.end().min(slots.end())) + 1;
         let (cursor, shard_end) = (page.cursor.max(first_rank(slot)), first_rank(next_slot));
         let cursor_after_shard = if pinned.is_none() && slots.contains(&next_slot) { shard_end } else { 0 };
-        Ok(Self { slot, cursor, shard_end, cursor_after_shard, ..page })
+        let page = Self { slot, cursor, shard_end, cursor_after_shard, ..page };
+        match wanted {
+            Some(wanted) if server.features().has(Feature::Collections) => {
+                Ok((slot, Work::ScanOf(page, wanted)))
+            }
+            // Until then every value is a string.
+            None | Some(ValueType::String) => Ok((slot, Work::Scan(page))),
+            Some(_) => Err(finished()),
+        }
     }
 
     /// Whether [`Self::plan`] could have made it.
@@ -62,9 +73,9 @@ impl Page {
         self.is_first
     }
 
-    fn parse(arguments: &[Bytes]) -> Result<Self, Reply> {
+    fn parse(arguments: &[Bytes]) -> Result<(Self, Option<ValueType>), Reply> {
         let cursor = parse_cursor(&arguments[0])?;
-        let (mut count, mut pattern, mut wants_strings) = (10, None, true);
+        let (mut count, mut pattern, mut type_name) = (10, None, None);
         for option in arguments[1..].chunks(2) {
             match option {
                 [name, wanted] if is(name, "count") => match parse_integer(wanted).ok_or(NOT_AN_INTEGER)? {
@@ -72,17 +83,26 @@ impl Page {
                     wanted => count = wanted.min(MAX_COUNT) as usize,
                 },
                 [name, wanted] if is(name, "match") => pattern = Some(wanted.clone()),
-                [name, kind] if is(name, "type") => wants_strings = is(kind, "string"),
+                [name, kind] if is(name, "type") => type_name = Some(kind),
                 _ => return Err(SYNTAX_ERROR),
             }
         }
         glob::check_size(pattern.as_ref().map_or(0, Bytes::len))?;
-        let slot = slot_of_rank(cursor).filter(|_| wants_strings).ok_or_else(finished)?;
-        Ok(Self { slot, cursor, count, pattern, shard_end: 0, cursor_after_shard: 0, is_first: cursor == 0 })
+        let named =
+            |name: &Bytes| ValueType::ALL.into_iter().find(|it| is(name, it.name())).ok_or_else(finished);
+        let wanted = type_name.map(named).transpose()?;
+        let slot = slot_of_rank(cursor).ok_or_else(finished)?;
+        Ok((
+            Self { slot, cursor, count, pattern, shard_end: 0, cursor_after_shard: 0, is_first: cursor == 0 },
+            wanted,
+        ))
     }
 
-    pub fn run(&self, keys: &mut dyn Keys) -> Result<Reply, ReadError> {
-        let mut found = keys.scan(self.cursor, self.count)?;
+    pub fn run(&self, keys: &mut dyn Keys, wanted: Option<ValueType>) -> Result<Reply, ReadError> {
+        let page = keys.scan(self.cursor, self.count)?;
+        let next_rank = page.next_rank;
+        let rows = page.into_rows().filter(|(_, header)| wanted.is_none_or(|it| it == header.value_type));
+        let mut found = KeyPage { keys: rows.map(|(key, _)| key).collect(), next_rank, ..KeyPage::default() };
         found.keys.retain(|key| !is_old_receipt(key) && first_rank(slot_of(key)) < self.shard_end);
         if let Some(pattern) = &self.pattern {
             end_within_steps(&mut found, pattern);
@@ -114,7 +134,7 @@ fn slot_of_pattern(pattern: &[u8]) -> Option<u16> {
     hash_tag(literal).map(|_| slot_of(literal))
 }
 
-fn parse_cursor(word: &[u8]) -> Result<u64, Reply> {
+pub(crate) fn parse_cursor(word: &[u8]) -> Result<u64, Reply> {
     str::from_utf8(word).ok().and_then(|text| text.parse().ok()).ok_or(Reply::error("ERR invalid cursor"))
 }
 

@@ -289,6 +289,7 @@ impl Session {
         } else if spec.needs_auth() {
             return Err(Reply::error(server.readiness().refusal()));
         }
+        spec.check_is_on(server.features())?;
         self.logs_in_in_lower_case |= self.login.is_none() && matches!(&name[..], b"auth" | b"hello");
         let slot = match (common_slot(spec, &arguments), spec.kind) {
             (Err(refusal), Kind::Data(data @ (Data::MGet | Data::Del | Data::Exists)))
@@ -311,7 +312,7 @@ impl Session {
                 Command::Answered(OK.to_bytes(self.protocol)).into()
             }
             Kind::Data(data) => Command::parse(data, arguments)?.into(),
-            Kind::Once => self.once(arguments)?,
+            Kind::Once => self.once(arguments, server)?,
             Kind::Unwatch => {
                 if self.transaction.is_none() {
                     self.watches = Watches::default();
@@ -342,7 +343,7 @@ impl Session {
     }
 
     /// `arguments` are a key, a token and perhaps a command.
-    fn once(&mut self, mut arguments: Vec<Bytes>) -> Result<Call, Reply> {
+    fn once(&mut self, mut arguments: Vec<Bytes>, server: &dyn Server) -> Result<Call, Reply> {
         let mut once = Once::new(&arguments[0], &arguments[1]);
         if arguments[1].is_empty() {
             return Err(Reply::error("ERR the token of ONCE is empty"));
@@ -356,6 +357,7 @@ impl Session {
         let Kind::Data(data) = spec.kind else {
             return Err(Reply::error(format!("ERR ONCE takes a command on keys, not '{}'", spec.name)));
         };
+        spec.check_is_on(server.features())?;
         arguments.drain(..3);
         if common_slot(spec, &arguments)? != Some(once.token.slot) {
             return Err(CROSS_SLOT);
@@ -418,8 +420,8 @@ impl Session {
             Control::Client => self.client(&arguments[0], &arguments[1..], server)?,
             Control::DbSize => return Ok(Step::CountKeys),
             Control::Scan => {
-                let page = Page::plan(arguments, server)?;
-                return Ok(self.run(page.slot, Size::of(arguments), Work::Scan(page)));
+                let (slot, page) = Page::plan(arguments, server)?;
+                return Ok(self.run(slot, Size::of(arguments), page));
             }
         };
         Ok(self.reply(reply))
@@ -554,6 +556,7 @@ impl Session {
             name: self.last_command.unwrap_or_default(),
             slot,
             protocol: self.protocol,
+            seed: 0,
             bytes: size.memory() + work.padding_bytes(),
             work,
         })

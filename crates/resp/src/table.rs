@@ -1,9 +1,15 @@
 //! Every command that Ebb has, and what `COMMAND` says about it. Cluster clients route by these key positions.
 
+use std::iter::{Chain, StepBy};
+use std::slice::Iter;
+
 use bytes::Bytes;
+use ebb_protocol::format::{Feature, Features};
 use serde::{Deserialize, Serialize};
 
+use crate::collection::{self, Verb};
 use crate::command::Unit;
+use crate::parser::parse_integer;
 use crate::reply::{Reply, excerpt};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,11 +52,17 @@ pub(crate) enum Data {
     Expire(Unit),
     Ttl(Unit),
     Persist,
+    Collection(Verb),
 }
 
 impl Data {
     pub fn name(self) -> &'static str {
-        COMMANDS.iter().find(|spec| spec.kind == Kind::Data(self)).map_or("", |spec| spec.name)
+        all().find(|spec| spec.kind == Kind::Data(self)).map_or("", |spec| spec.name)
+    }
+
+    /// What it waits for, if the release before lacks it.
+    fn feature(self) -> Option<Feature> {
+        matches!(self, Self::Collection(_)).then_some(Feature::Collections)
     }
 }
 
@@ -86,11 +98,23 @@ pub(crate) enum Control {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum KeyLayout {
+pub(crate) enum KeyLayout {
     None,
     First,
+    FirstTwo,
     All,
     Pairs,
+    /// The argument at this place says how many follow it.
+    Counted(usize),
+    /// The first, and as many as the second argument says.
+    FirstAndCounted,
+}
+
+pub(crate) type Keys<'a> = Chain<Iter<'a, Bytes>, StepBy<Iter<'a, Bytes>>>;
+
+/// One word in every `step`.
+pub(crate) fn keys_of(words: &[Bytes], step: usize) -> Keys<'_> {
+    [].iter().chain(words.iter().step_by(step))
 }
 
 pub(crate) struct Spec {
@@ -102,12 +126,18 @@ pub(crate) struct Spec {
     flags: &'static [&'static str],
 }
 
-const READ: &[&str] = &["readonly", "fast"];
-const WRITE: &[&str] = &["write", "fast"];
+pub(crate) const READ: &[&str] = &["readonly", "fast"];
+pub(crate) const WRITE: &[&str] = &["write", "fast"];
 const ANY_TIME: &[&str] = &["loading", "stale", "fast"];
 const NO_AUTH: &[&str] = &["loading", "stale", "fast", "no_auth"];
 
-const fn data(name: &'static str, data: Data, arity: i64, keys: KeyLayout, flags: &'static [&str]) -> Spec {
+pub(crate) const fn data(
+    name: &'static str,
+    data: Data,
+    arity: i64,
+    keys: KeyLayout,
+    flags: &'static [&str],
+) -> Spec {
     Spec { name, kind: Kind::Data(data), arity, keys, flags }
 }
 
@@ -120,7 +150,7 @@ const fn control(name: &'static str, control: Control, arity: i64, flags: &'stat
 }
 
 /// Searched from the top, so the busiest come first.
-pub(crate) static COMMANDS: &[Spec] = &[
+static COMMANDS: &[Spec] = &[
     data("set", Data::Set, -3, KeyLayout::First, WRITE),
     data("get", Data::Get, 2, KeyLayout::First, READ),
     data("incr", Data::Incr, 2, KeyLayout::First, WRITE),
@@ -145,6 +175,7 @@ pub(crate) static COMMANDS: &[Spec] = &[
     data("incrbyfloat", Data::IncrByFloat, 3, KeyLayout::First, WRITE),
     data("delifeq", Data::DelIfEq, 3, KeyLayout::First, WRITE),
     data("unlink", Data::Del, -2, KeyLayout::All, WRITE),
+    data("touch", Data::Exists, -2, KeyLayout::All, READ),
     data("type", Data::Type, 2, KeyLayout::First, READ),
     data("expire", Data::Expire(Unit::Seconds), -3, KeyLayout::First, WRITE),
     data("pexpire", Data::Expire(Unit::Millis), -3, KeyLayout::First, WRITE),
@@ -181,23 +212,48 @@ pub(crate) static COMMANDS: &[Spec] = &[
     Spec { name: "unwatch", kind: Kind::Unwatch, arity: 1, keys: KeyLayout::None, flags: ANY_TIME },
 ];
 
+/// The kinds of commands that Ebb lacks.
+const LACKED: [(&str, &str); 4] = [
+    ("blocking commands", "blpop brpop blmove blmpop brpoplpush bzpopmin bzpopmax bzmpop"),
+    (
+        "streams",
+        "xadd xread xreadgroup xrange xrevrange xlen xack xdel xtrim xgroup xinfo xpending xclaim xautoclaim xsetid",
+    ),
+    (
+        "publish and subscribe",
+        "publish subscribe unsubscribe psubscribe punsubscribe spublish ssubscribe sunsubscribe pubsub",
+    ),
+    (
+        "deadlines for a hash's fields",
+        "hexpire hpexpire hexpireat hpexpireat httl hpttl hexpiretime hpexpiretime hpersist hgetex hsetex",
+    ),
+];
+
+pub(crate) fn all() -> impl Iterator<Item = &'static Spec> {
+    COMMANDS.iter().chain(collection::COMMANDS)
+}
+
 pub(crate) fn is(word: &[u8], name: &str) -> bool {
     word.eq_ignore_ascii_case(name.as_bytes())
 }
 
 pub(crate) fn find(name: &[u8]) -> Option<&'static Spec> {
-    COMMANDS.iter().find(|spec| is(name, spec.name))
+    all().find(|spec| is(name, spec.name))
 }
 
 /// The command that a request names, if it exists and has a fitting number of arguments.
 pub(crate) fn look_up(name: &[u8], arguments: &[Bytes]) -> Result<&'static Spec, Reply> {
-    let spec = find(name).ok_or_else(|| {
-        let name = excerpt(name);
-        Reply::error(format!("ERR unknown command '{name}', which Ebb does not support (see COMMAND LIST)"))
-    })?;
-    let words = arguments.len() as i64 + 1;
-    let fits = if spec.arity < 0 { words >= -spec.arity } else { words == spec.arity };
-    if fits { Ok(spec) } else { Err(Reply::wrong_arity(spec.name)) }
+    let spec = find(name).ok_or_else(|| unknown(name))?;
+    if spec.takes(arguments.len()) { Ok(spec) } else { Err(Reply::wrong_arity(spec.name)) }
+}
+
+fn unknown(name: &[u8]) -> Reply {
+    let lacked = LACKED.iter().find(|(_, names)| names.split(' ').any(|lacked| is(name, lacked)));
+    let name = excerpt(name);
+    Reply::error(match lacked {
+        Some((kind, _)) => format!("ERR unknown command '{name}': Ebb does not support {kind}"),
+        None => format!("ERR unknown command '{name}', which Ebb does not support (see COMMAND LIST)"),
+    })
 }
 
 pub(crate) fn unknown_subcommand(command: &str, subcommand: &[u8]) -> Reply {
@@ -216,21 +272,58 @@ impl Spec {
         self.flags.contains(&"write")
     }
 
-    pub fn keys<'a>(&self, arguments: &'a [Bytes]) -> impl Iterator<Item = &'a Bytes> + use<'a> {
-        let (count, step) = match self.keys {
-            KeyLayout::None => (0, 1),
-            KeyLayout::First => (1, 1),
-            KeyLayout::All => (usize::MAX, 1),
-            KeyLayout::Pairs => (usize::MAX, 2),
+    pub fn takes(&self, arguments: usize) -> bool {
+        let words = arguments as i64 + 1;
+        if self.arity < 0 { words >= -self.arity } else { words == self.arity }
+    }
+
+    pub fn check_is_on(&self, features: &Features) -> Result<(), Reply> {
+        match self.kind {
+            Kind::Data(data) if data.feature().is_some_and(|feature| !features.has(feature)) => {
+                let name = self.name;
+                Err(Reply::error(format!(
+                    "ERR '{name}' is new in this release, and waits for `ebb upgrade --finalize`"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// That of the argument that says how many keys follow it.
+    pub fn place_of_count(&self) -> Option<usize> {
+        match self.keys {
+            KeyLayout::Counted(place) => Some(place),
+            KeyLayout::FirstAndCounted => Some(1),
+            _ => None,
+        }
+    }
+
+    /// With a wrong count of keys there are none.
+    pub fn keys<'a>(&self, arguments: &'a [Bytes]) -> Keys<'a> {
+        let first = |count| arguments.get(..count).unwrap_or_default();
+        let counted = |place: usize| {
+            let count = usize::try_from(parse_integer(arguments.get(place)?)?).ok()?;
+            arguments[place + 1..].get(..count).filter(|keys| !keys.is_empty())
         };
-        arguments.iter().step_by(step).take(count)
+        match self.keys {
+            KeyLayout::None => keys_of(&[], 1),
+            KeyLayout::First => keys_of(first(1), 1),
+            KeyLayout::FirstTwo => keys_of(first(2), 1),
+            KeyLayout::All => keys_of(arguments, 1),
+            KeyLayout::Pairs => keys_of(arguments, 2),
+            KeyLayout::Counted(place) => keys_of(counted(place).unwrap_or_default(), 1),
+            KeyLayout::FirstAndCounted => {
+                counted(1).map_or(keys_of(&[], 1), |keys| first(1).iter().chain(keys.iter().step_by(1)))
+            }
+        }
     }
 
     /// One element of the reply to `COMMAND`, in the shape of Redis 7.
     pub fn describe(&self) -> Reply {
         let (first, last, step) = match self.keys {
-            KeyLayout::None => (0, 0, 0),
-            KeyLayout::First => (1, 1, 1),
+            KeyLayout::None | KeyLayout::Counted(_) => (0, 0, 0),
+            KeyLayout::First | KeyLayout::FirstAndCounted => (1, 1, 1),
+            KeyLayout::FirstTwo => (1, 2, 1),
             KeyLayout::All => (1, -1, 1),
             KeyLayout::Pairs => (1, -1, 2),
         };
@@ -240,17 +333,24 @@ impl Spec {
             _ if self.keys != KeyLayout::None => ("@transaction", &["RO"]),
             _ => ("@connection", &[]),
         };
-        let key_specs = (self.keys != KeyLayout::None).then(|| key_spec(access, last.min(0), step));
+        let range =
+            [("lastkey", if last < 0 { last } else { last - first }), ("keystep", step), ("limit", 0)];
+        let count = [("keynumidx", 0), ("firstkey", 1), ("keystep", 1)];
+        let ranged = (first > 0).then(|| key_spec(access, first, ("range", &range)));
+        let counted =
+            self.place_of_count().map(|place| key_spec(access, place as i64 + 1, ("keynum", &count)));
+        // Clients then ask for the keys with `COMMAND GETKEYS`.
+        let flags = [self.flags, if counted.is_some() { &["movablekeys"] } else { &[] }].concat();
         Reply::Array(vec![
             Reply::bulk(self.name),
             Reply::Integer(self.arity),
-            statuses(self.flags),
+            statuses(&flags),
             Reply::Integer(first),
             Reply::Integer(last),
             Reply::Integer(step),
             statuses(&[category]),
             Reply::Set(Vec::new()),
-            Reply::Set(key_specs.into_iter().collect()),
+            Reply::Set(ranged.into_iter().chain(counted).collect()),
             Reply::Set(Vec::new()),
         ])
     }
@@ -260,14 +360,18 @@ fn statuses(words: &[&'static str]) -> Reply {
     Reply::Set(words.iter().copied().map(Reply::Status).collect())
 }
 
-fn key_spec(access: &[&'static str], last_key: i64, step: i64) -> Reply {
+fn key_spec(
+    access: &[&'static str],
+    first: i64,
+    (kind, rest): (&'static str, &[(&'static str, i64)]),
+) -> Reply {
     let search = |kind: &'static str, spec: &[(&'static str, i64)]| {
         let spec = spec.iter().map(|&(name, number)| (name, Reply::Integer(number))).collect();
         Reply::Map(vec![("type", Reply::bulk(kind)), ("spec", Reply::Map(spec))])
     };
     Reply::Map(vec![
         ("flags", statuses(access)),
-        ("begin_search", search("index", &[("index", 1)])),
-        ("find_keys", search("range", &[("lastkey", last_key), ("keystep", step), ("limit", 0)])),
+        ("begin_search", search("index", &[("index", first)])),
+        ("find_keys", search(kind, rest)),
     ])
 }

@@ -14,7 +14,7 @@ impl Request {
         let (once, watched) = match &self.work {
             Work::One(_) | Work::Watch(..) => (None, &[][..]),
             Work::Transaction(once, _, watched) => (once.as_deref(), &watched[..]),
-            Work::Scan(page) => return page.slot == self.slot && page.is_sound(),
+            Work::Scan(page) | Work::ScanOf(page, _) => return page.slot == self.slot && page.is_sound(),
             Work::AcrossSlots(_) => return false,
         };
         let (calls, mut bytes) = (self.work.calls(), self.work.padding_bytes());
@@ -28,14 +28,18 @@ impl Request {
             .all(|key| fits(key, MAX_KEY_BYTES) && slot_of(key) == self.slot)
             && calls.iter().flat_map(|call| values(&call.command)).all(|value| fits(value, MAX_VALUE_BYTES))
             && calls.iter().filter_map(|call| call.once.as_deref()).chain(once).all(is_own)
-            && calls.iter().all(|call| has_whole_pairs(&call.command));
+            && calls.iter().all(|call| is_well_formed(&call.command));
         self.bytes = self.bytes.max(bytes).min(u32::MAX as usize);
         is_sound
     }
 }
 
-fn has_whole_pairs(command: &Command) -> bool {
-    !matches!(command, Command::MSet(pairs) | Command::MSetNx(pairs) if pairs.len() % 2 == 1)
+fn is_well_formed(command: &Command) -> bool {
+    match command {
+        Command::MSet(pairs) | Command::MSetNx(pairs) => pairs.len() % 2 == 0,
+        Command::Collection(invocation) => invocation.is_sound(),
+        _ => true,
+    }
 }
 
 fn values(command: &Command) -> impl Iterator<Item = &Bytes> {
@@ -50,12 +54,14 @@ fn values(command: &Command) -> impl Iterator<Item = &Bytes> {
         MSet(pairs) | MSetNx(pairs) => (pairs.get(1..).unwrap_or_default(), None),
         _ => (&[][..], None),
     };
-    own.iter().step_by(2).chain(expected)
+    let words = if let Collection(invocation) = command { &invocation.words[..] } else { &[] };
+    own.iter().step_by(2).chain(expected).chain(words)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::collection::{Invocation, Verb};
     use crate::request::Call;
 
     #[test]
@@ -67,7 +73,13 @@ mod tests {
         assert!(largest.vet() && largest.bytes == MAX_KEY_BYTES + MAX_VALUE_BYTES);
         assert!(running(Some(Once::new(&key(), b"token").into()), Command::Add(key(), 1)).vet());
 
+        let invoking = |verb, words| running(None, Command::Collection(Invocation { verb, words }));
+        assert!(invoking(Verb::ZUnion, vec!["1".into(), key()]).vet());
         let unsound = [
+            invoking(Verb::HGet, vec![key()]),
+            invoking(Verb::ZUnion, vec!["2".into(), key()]),
+            invoking(Verb::ZUnion, Vec::new()),
+            invoking(Verb::Rename, vec![key(), "elsewhere".into()]),
             set(MAX_KEY_BYTES + 1, 1),
             set(1, MAX_VALUE_BYTES + 1),
             Request { slot: set(1, 1).slot + 1, ..set(1, 1) },

@@ -155,7 +155,7 @@ pub(crate) fn watch(keys: &mut Draft, names: &[Bytes]) -> Result<Reply, Stop> {
     let mut states = Vec::with_capacity(names.len() * STATE_BYTES);
     for key in names {
         states.put_u64(keys.watch(key));
-        states.put_u8(keys.metadata(key)?.is_some_and(|value| value.header.deadline.is_some()).into());
+        states.put_u8(keys.presence(key)?.is_some_and(|header| header.deadline.is_some()).into());
     }
     Ok(Reply::bulk(states))
 }
@@ -165,7 +165,7 @@ impl Watched {
         let (states, _) = self.states.as_chunks::<STATE_BYTES>();
         for (key, [version @ .., had_deadline]) in self.keys.iter().zip(states) {
             if keys.watch(key) != u64::from_be_bytes(*version)
-                || (*had_deadline == 1 && keys.metadata(key)?.is_none())
+                || (*had_deadline == 1 && keys.presence(key)?.is_none())
             {
                 return Ok(true);
             }

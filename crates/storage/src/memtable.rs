@@ -224,10 +224,7 @@ pub fn page<E>(rows: impl Iterator<Item = Result<Row, E>>, end: u64, limit: usiz
         last_rank = Some(row.rank);
         bytes += row.bytes();
         match &row.value {
-            Some(value) if !row.is_receipt() => {
-                page.deadlines.extend(value.header.deadline.map(|deadline| (page.keys.len(), deadline)));
-                page.keys.push(row.key)
-            }
+            Some(value) if !row.is_receipt() => page.push(row.key, value.header),
             _ => deletions += 1,
         }
     }

@@ -1,6 +1,8 @@
 //! Sends the same generated commands to Ebb and to a real Valkey or Redis server, and compares the replies byte for byte.
 
-use std::io::{BufRead, BufReader, Read, Write};
+mod collections;
+
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
@@ -311,18 +313,24 @@ impl Peer {
     }
 
     fn reply(&mut self) -> String {
-        let mut reply = String::new();
-        assert!(self.0.read_line(&mut reply).unwrap() > 0, "the connection closed");
-        match (reply.as_bytes()[0], reply[1..].trim().parse::<usize>()) {
-            (b'$', Ok(length)) => {
-                let mut bytes = vec![0; length + 2];
-                self.0.read_exact(&mut bytes).unwrap();
-                reply.extend(bytes.into_iter().map(char::from));
-            }
-            (b'*', Ok(length)) => reply.extend((0..length).map(|_| self.reply())),
-            (b'%', Ok(length)) => reply.extend((0..2 * length).map(|_| self.reply())),
-            _ => {}
-        }
-        reply
+        read_reply(&mut self.0)
     }
+}
+
+/// Each of its bytes is one character.
+fn read_reply(input: &mut impl BufRead) -> String {
+    let mut line = Vec::new();
+    assert!(input.read_until(b'\n', &mut line).unwrap() > 0, "the connection closed");
+    let mut reply = String::from_iter(line.iter().copied().map(char::from));
+    match (line[0], reply[1..].trim().parse::<usize>()) {
+        (b'$', Ok(length)) => {
+            let mut bytes = vec![0; length + 2];
+            input.read_exact(&mut bytes).unwrap();
+            reply.extend(bytes.into_iter().map(char::from));
+        }
+        (b'*' | b'~', Ok(length)) => reply.extend((0..length).map(|_| read_reply(input))),
+        (b'%', Ok(length)) => reply.extend((0..2 * length).map(|_| read_reply(input))),
+        _ => {}
+    }
+    reply
 }

@@ -9,6 +9,8 @@ use ebb_backup::wire::{Restoring, Source};
 use ebb_backup::{Error, Recipe, Result};
 use ebb_protocol::backup::{KeptLog, Restored, Row, Slots};
 use ebb_protocol::capacity::Limit;
+use ebb_protocol::format::Feature;
+use ebb_protocol::value::ValueType;
 use ebb_protocol::{EpochNumber, ShardId};
 use futures::{StreamExt, stream};
 use tokio::task::{spawn_local, yield_now};
@@ -147,6 +149,15 @@ fn check_may_load(member: &Member, shard: ShardId) -> Result<()> {
 }
 
 async fn log(member: &Member, term: Term, rows: &[Row], reached: Restored) -> Result<()> {
+    let mut values = rows.iter().filter_map(|row| row.value.as_ref());
+    if !member.node.borrow().features().has(Feature::Collections)
+        && let Some(value) = values.find(|value| value.header.value_type != ValueType::String)
+    {
+        let name = value.header.value_type.name();
+        return Err(Error::Store(format!(
+            "the backup has a {name}, which waits for `ebb upgrade --finalize`"
+        )));
+    }
     loop {
         check_may_load(member, term.0)?;
         // Rows that wait for a flush take memory, and no client waits for these.

@@ -340,7 +340,8 @@ impl<C: Command> Admission<C> {
         let (bytes, arrived, awaits_disk) = (request.bytes(), request.arrived, request.awaits_disk());
         let reply_room = self.reply_room(&request);
         let reads_from = if request.awaits_room() { node.now() } else { request.reads_from };
-        let Forward { id, stamp, age_micros, operation: command, .. } = request.forward;
+        let Forward { id, stamp, age_micros, operation: mut command, .. } = request.forward;
+        command.iter_mut().for_each(|command| command.seed(stamp.session.id ^ id.request));
         let (may_write, queued) = (command.as_ref().map(C::may_write), node.now().saturating_sub(arrived));
         let arrival = stamp.turn.unwrap_or_default().serials.arrived;
         let is_plain_read = request.reads.is_empty() && stamp.turn.is_none() && may_write == Some(false);

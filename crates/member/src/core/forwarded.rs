@@ -32,6 +32,8 @@ pub trait Command: Operation {
     fn vet(&mut self) -> bool {
         true
     }
+    /// Gives it the source of its random choices, which is the same for all its copies.
+    fn seed(&mut self, _seed: u64) {}
     /// Whether its client has named it with `ONCE`, so that it may have run before through another gateway.
     fn has_token(&self) -> bool {
         false
@@ -71,6 +73,10 @@ impl Command for ebb_resp::Request {
 
     fn vet(&mut self) -> bool {
         self.vet()
+    }
+
+    fn seed(&mut self, seed: u64) {
+        self.seed(seed);
     }
 
     fn has_token(&self) -> bool {

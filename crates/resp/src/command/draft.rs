@@ -1,7 +1,16 @@
 //! One request's view of its keys. It holds the request to its limits, and changes nothing until the request has ended.
+//!
+//! Only this module and its children see a stored value. Commands get [`strings`], [`collections`], or a key of [`any`]
+//! type without its bytes. So none can mistake one type for another, or write a value back without its type.
 
-use std::collections::HashMap;
+mod any;
+mod collections;
+mod strings;
 
+use std::cell::Cell;
+use std::collections::{BTreeMap, HashMap};
+
+use bumpalo::Bump;
 use bytes::Bytes;
 use ebb_protocol::expiry::Now;
 use ebb_protocol::key_map::KeyMap;
@@ -9,7 +18,12 @@ use ebb_protocol::operation::Keys;
 use ebb_protocol::store::ReadError;
 use ebb_protocol::token::Token;
 use ebb_protocol::value::{Metadata, Part, Span, Value};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
+use self::collections::Unpacked;
+pub(crate) use self::strings::{Text, lone_get};
+use crate::collection::{Meter, Word};
 use crate::reply::Reply;
 
 /// A short request can name a large value many times, so the values in one reply have their own cap.
@@ -47,6 +61,13 @@ pub(crate) struct Draft<'a> {
     read: KeyMap<Option<Value>>,
     metadata: KeyMap<Option<Metadata>>,
     parts_read: KeyMap<u8>,
+    collections: BTreeMap<Word<'a>, Unpacked<'a>>,
+    /// Has the bytes of their elements.
+    arena: &'a Bump,
+    meter: Meter<'a>,
+    held_bytes: usize,
+    seed: u64,
+    random: Option<SmallRng>,
     tokens: HashMap<Token, Bytes>,
     kept_bytes: usize,
     rewritten_bytes: usize,
@@ -57,17 +78,25 @@ pub(crate) struct Draft<'a> {
 }
 
 impl<'a> Draft<'a> {
-    /// A request that meets a limit gets only that error.
+    /// A request that meets a limit gets only that error. Runs with the same `seed` make the same random choices.
     pub fn run(
-        keys: &'a mut dyn Keys,
-        request: impl FnOnce(&mut Self) -> Result<Reply, Stop>,
+        keys: &mut dyn Keys,
+        seed: u64,
+        request: impl FnOnce(&mut Draft) -> Result<Reply, Stop>,
     ) -> Result<Reply, ReadError> {
-        let mut draft = Self {
+        let (arena, work) = (Bump::new(), Cell::new(0));
+        let mut draft = Draft {
             keys,
             written: KeyMap::default(),
             read: KeyMap::default(),
             metadata: KeyMap::default(),
             parts_read: KeyMap::default(),
+            collections: BTreeMap::new(),
+            arena: &arena,
+            meter: Meter(&work),
+            held_bytes: 0,
+            seed,
+            random: None,
             tokens: HashMap::new(),
             kept_bytes: 0,
             rewritten_bytes: 0,
@@ -75,7 +104,7 @@ impl<'a> Draft<'a> {
             whole_bytes: 0,
             reply_bytes: 0,
         };
-        match request(&mut draft) {
+        match request(&mut draft).and_then(|reply| draft.pack_all().map(|()| reply)) {
             Ok(reply) => {
                 draft.tokens.into_iter().try_for_each(|(token, kept)| draft.keys.keep_token(&token, kept))?;
                 draft.written.into_pairs().for_each(|(key, value)| draft.keys.put(key, value));
@@ -87,7 +116,7 @@ impl<'a> Draft<'a> {
         }
     }
 
-    pub fn get(&mut self, key: &Bytes) -> Result<Option<Value>, Stop> {
+    fn value(&mut self, key: &Bytes) -> Result<Option<Value>, Stop> {
         if let Some(value) = self.written.get(key).or_else(|| self.read.get(key)) {
             return Ok(value.clone());
         }
@@ -101,7 +130,7 @@ impl<'a> Draft<'a> {
         Ok(value)
     }
 
-    pub fn metadata(&mut self, key: &Bytes) -> Result<Option<Metadata>, Stop> {
+    fn metadata(&mut self, key: &[u8]) -> Result<Option<Metadata>, Stop> {
         if let Some(value) = self.written.get(key).or_else(|| self.read.get(key)) {
             return Ok(value.as_ref().map(Value::metadata));
         } else if let Some(metadata) = self.metadata.get(key) {
@@ -109,15 +138,15 @@ impl<'a> Draft<'a> {
         }
         let metadata = self.keys.metadata(key).map_err(Stop::Unread)?;
         self.count_read(metadata.map_or(0, |metadata| metadata.size))?;
-        self.metadata.insert(key.clone(), metadata);
+        self.metadata.insert(Bytes::copy_from_slice(key), metadata);
         Ok(metadata)
     }
 
     /// All that a request reads from disk waits in memory until it runs, so it asks for no more than it needs.
-    pub fn part(&mut self, key: &Bytes, span: Span) -> Result<Option<Part>, Stop> {
+    fn part(&mut self, key: &Bytes, span: Span) -> Result<Option<Part>, Stop> {
         let parts_read = self.parts_read.get(key).copied().unwrap_or(0);
         if parts_read == MOST_PARTS || self.written.get(key).or_else(|| self.read.get(key)).is_some() {
-            return Ok(self.get(key)?.map(|value| value.part(span)));
+            return Ok(self.value(key)?.map(|value| value.part(span)));
         }
         let part = self.keys.part(key, span).map_err(Stop::Unread)?;
         self.count_read(part.as_ref().map_or(0, |part| part.metadata.size))?;
@@ -130,21 +159,16 @@ impl<'a> Draft<'a> {
         Ok(part)
     }
 
-    /// A value of up to `length` bytes whole, and one more byte than that of a longer one.
-    pub fn head(&mut self, key: &Bytes, length: usize) -> Result<Option<Value>, Stop> {
-        let head = self.part(key, Span { first: 0, last: length as i64 })?;
-        Ok(head.map(|part| Value { header: part.metadata.header, bytes: part.bytes }))
-    }
-
-    /// `None` deletes.
-    pub fn set(&mut self, key: Bytes, value: Option<Value>) {
-        self.written.insert(key, value);
+    /// `None` deletes. Returns what the request wrote there before.
+    fn write(&mut self, key: Bytes, value: Option<Value>) -> Option<Value> {
+        self.collections.remove(&key[..]);
+        self.written.insert(key, value).flatten()
     }
 
     /// The same for a value that the request didn't carry, and that may be large.
-    pub fn rewrite(&mut self, key: &Bytes, value: Option<Value>) -> Result<(), Stop> {
-        let bytes = value.as_ref().map_or(0, Value::size);
-        let replaced = self.written.insert(key.clone(), value).flatten().map_or(0, |value| value.size());
+    fn rewrite(&mut self, key: Bytes, value: Value) -> Result<(), Stop> {
+        let bytes = value.size();
+        let replaced = self.write(key, Some(value)).map_or(0, |value| value.size());
         self.rewritten_bytes += bytes.saturating_sub(replaced);
         if self.rewritten_bytes > MAX_REWRITTEN_BYTES {
             return Err(Stop::Limit("ERR request writes too much: change at most 32 MiB of values at once"));
@@ -154,12 +178,17 @@ impl<'a> Draft<'a> {
 
     /// Drops its writes. Returns whether it would have kept a token, or written a value that is no smaller than the one before.
     pub fn adds_data(&mut self) -> Result<bool, Stop> {
+        self.pack_all()?;
         let mut adds_data = !self.tokens.is_empty();
         for (key, value) in std::mem::take(&mut self.written).into_pairs() {
             let Some(value) = value.filter(|_| !adds_data) else { continue };
             adds_data = self.metadata(&key)?.is_none_or(|old| old.size <= value.size());
         }
         Ok(adds_data)
+    }
+
+    pub fn random(&mut self) -> &mut SmallRng {
+        self.random.get_or_insert_with(|| SmallRng::seed_from_u64(self.seed))
     }
 
     pub fn now(&mut self) -> Result<Now, Stop> {
@@ -206,10 +235,16 @@ impl<'a> Draft<'a> {
     }
 
     pub fn count_reply(&mut self, bytes: usize) -> Result<(), Stop> {
+        self.check_reply(bytes)?;
         self.reply_bytes += bytes;
-        if self.reply_bytes > MAX_REPLY_BYTES {
-            return Err(Stop::Limit(REPLY_TOO_LARGE));
-        }
         Ok(())
+    }
+
+    pub fn check_reply(&self, more_bytes: usize) -> Result<(), Stop> {
+        if more_bytes > MAX_REPLY_BYTES - self.reply_bytes {
+            Err(Stop::Limit(REPLY_TOO_LARGE))
+        } else {
+            Ok(())
+        }
     }
 }

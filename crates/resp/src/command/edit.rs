@@ -2,30 +2,26 @@
 
 use bytes::Bytes;
 use ebb_protocol::slots::MAX_VALUE_BYTES;
-use ebb_protocol::value::Value;
 
-use super::draft::SHORT_VALUE_BYTES;
+use super::draft::{SHORT_VALUE_BYTES, Text};
 use super::{Draft, Stop, float};
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Reply};
 
-/// What the slowest sum of floats counts as among a request's reads.
-const FLOAT_COST_BYTES: usize = 1 << 20;
-
 pub(super) fn add(keys: &mut Draft, key: &Bytes, amount: i64) -> Result<Reply, Stop> {
-    let Value { header, bytes } = keys.head(key, SHORT_VALUE_BYTES)?.unwrap_or("0".into());
+    let Text { deadline, bytes } = keys.head(key, SHORT_VALUE_BYTES)?.unwrap_or(Text::lasting("0"));
     let sum = parse_integer(&bytes).ok_or(NOT_AN_INTEGER)?.checked_add(amount);
     let sum = sum.ok_or(Reply::error("ERR increment or decrement would overflow"))?;
     let bytes = Bytes::copy_from_slice(itoa::Buffer::new().format(sum).as_bytes());
-    keys.set(key.clone(), Some(Value { header, bytes }));
+    keys.put_string(key.clone(), Text { deadline, bytes });
     Ok(Reply::Integer(sum))
 }
 
 pub(super) fn add_float(keys: &mut Draft, key: &Bytes, amount: &[u8]) -> Result<Reply, Stop> {
-    keys.count_read(FLOAT_COST_BYTES)?;
-    let Value { header, bytes } = keys.head(key, float::LONGEST_TEXT)?.unwrap_or("0".into());
+    keys.count_read(float::MOST_COST_BYTES)?;
+    let Text { deadline, bytes } = keys.head(key, float::LONGEST_TEXT)?.unwrap_or(Text::lasting("0"));
     let bytes = Bytes::from(float::sum(&bytes, amount)?);
-    keys.set(key.clone(), Some(Value { header, bytes: bytes.clone() }));
+    keys.put_string(key.clone(), Text { deadline, bytes: bytes.clone() });
     keys.reply_with(Some(bytes))
 }
 
@@ -37,9 +33,9 @@ pub(super) fn set_range(
     part: &[u8],
 ) -> Result<Reply, Stop> {
     if offset.is_some() && part.is_empty() {
-        return Ok(Reply::Integer(keys.metadata(key)?.map_or(0, |old| old.size as i64)));
+        return Ok(Reply::Integer(keys.string_length(key)? as i64));
     }
-    let Value { header, bytes: old } = keys.get(key)?.unwrap_or_default();
+    let Text { deadline, bytes: old } = keys.string(key)?.unwrap_or_default();
     let start = offset.unwrap_or(old.len());
     let end = Some(start + part.len()).filter(|end| *end <= MAX_VALUE_BYTES);
     let end = end.ok_or(Reply::error("ERR string exceeds maximum allowed size (proto-max-bulk-len)"))?;
@@ -48,6 +44,6 @@ pub(super) fn set_range(
     let mut bytes = vec![0; length];
     bytes[..old.len()].copy_from_slice(&old);
     bytes[start..end].copy_from_slice(part);
-    keys.rewrite(key, Some(Value { header, bytes: bytes.into() }))?;
+    keys.rewrite_string(key, Text { deadline, bytes: bytes.into() })?;
     Ok(Reply::Integer(length as i64))
 }

@@ -2,10 +2,8 @@
 
 use bytes::Bytes;
 use ebb_protocol::expiry::Deadline;
-use ebb_protocol::value::Value;
 use serde::{Deserialize, Serialize};
 
-use super::draft::SHORT_VALUE_BYTES;
 use super::{Draft, Stop};
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Reply, excerpt};
@@ -125,28 +123,28 @@ fn invalid(command: Data) -> Reply {
 
 pub(super) fn expire(keys: &mut Draft, key: &Bytes, when: When, only_if: OnlyIf) -> Result<Reply, Stop> {
     let deadline = when.deadline(keys)?;
-    let is_sure_to_rewrite = deadline.is_some() && only_if == OnlyIf::default();
-    let old = if is_sure_to_rewrite { keys.get(key)? } else { keys.head(key, SHORT_VALUE_BYTES)? };
-    if old.is_none_or(|old| !only_if.holds(old.header.deadline, deadline)) {
-        return Ok(Reply::Integer(0));
+    if deadline.is_some() && only_if == OnlyIf::default() {
+        return Ok(Reply::Integer(keys.set_deadline(key, deadline)?.into()));
     }
-    let kept = if deadline.is_some() { keys.get(key)? } else { None };
-    keys.rewrite(key, kept.map(|old| Value::new(old.bytes, deadline)))?;
-    Ok(Reply::Integer(1))
+    let is_allowed =
+        keys.presence_before_a_change(key)?.is_some_and(|old| only_if.holds(old.deadline, deadline));
+    match deadline {
+        Some(_) if is_allowed => _ = keys.set_deadline(key, deadline)?,
+        None if is_allowed => keys.delete(key),
+        _ => {}
+    }
+    Ok(Reply::Integer(is_allowed.into()))
 }
 
 /// Returns whether the key had a deadline.
 pub(super) fn persist(keys: &mut Draft, key: &Bytes) -> Result<bool, Stop> {
-    if keys.head(key, SHORT_VALUE_BYTES)?.is_none_or(|old| old.header.deadline.is_none()) {
-        return Ok(false);
-    }
-    let old = keys.get(key)?;
-    keys.rewrite(key, old.map(|old| old.bytes.into())).map(|()| true)
+    Ok(keys.presence_before_a_change(key)?.is_some_and(|old| old.deadline.is_some())
+        && keys.set_deadline(key, None)?)
 }
 
 pub(super) fn time_to_live(keys: &mut Draft, key: &Bytes, unit: Unit) -> Result<Reply, Stop> {
-    let Some(value) = keys.metadata(key)? else { return Ok(Reply::Integer(-2)) };
-    let Some(deadline) = value.header.deadline else { return Ok(Reply::Integer(-1)) };
+    let Some(header) = keys.presence(key)? else { return Ok(Reply::Integer(-2)) };
+    let Some(deadline) = header.deadline else { return Ok(Reply::Integer(-1)) };
     let now = keys.now()?;
     let start = if unit.is_unix() { -i128::from(now.unix_offset_millis) } else { now.millis.into() };
     let (millis, unit) = ((i128::from(deadline.get()) - start).max(0), i128::from(unit.millis()));

@@ -1,5 +1,7 @@
 //! `INCRBYFLOAT`'s numbers. They are x86's `long double` on every machine, so that sums come out as Valkey's usually do.
 
+use std::borrow::Cow;
+
 use num_bigint::BigUint;
 use rustc_apfloat::ieee::X87DoubleExtended as Number;
 use rustc_apfloat::{Float, Round, Status};
@@ -8,14 +10,30 @@ use crate::reply::Reply;
 
 pub(super) const LONGEST_TEXT: usize = (5 << 10) - 1;
 const DECIMALS: usize = 17;
+/// What the slowest sum counts as among a request's reads.
+pub(super) const MOST_COST_BYTES: usize = 1 << 20;
+pub(crate) const NOT_A_FLOAT: Reply = Reply::Error(Cow::Borrowed("ERR value is not a valid float"));
+
+/// One number's share of that. Only a long one, or one with an exponent, is slow.
+pub(crate) fn cost_bytes(text: &[u8]) -> usize {
+    let is_plain = text.len() <= 40 && text.iter().all(|byte| b"0123456789.-".contains(byte));
+    if is_plain { 4 << 10 } else { MOST_COST_BYTES / 2 }
+}
 
 pub(super) fn sum(first: &[u8], second: &[u8]) -> Result<String, Reply> {
-    let parse = |text| parse(text).ok_or(Reply::error("ERR value is not a valid float"));
-    let sum = Some((parse(first)? + parse(second)?).value).filter(|sum| sum.is_finite());
+    add(parse(first).ok_or(NOT_A_FLOAT)?, parse(second).ok_or(NOT_A_FLOAT)?)
+}
+
+pub(crate) fn is_finite(number: Number) -> bool {
+    number.is_finite()
+}
+
+pub(crate) fn add(first: Number, second: Number) -> Result<String, Reply> {
+    let sum = Some((first + second).value).filter(|sum| sum.is_finite());
     sum.map(print).ok_or(Reply::error("ERR increment would produce NaN or Infinity"))
 }
 
-fn parse(text: &[u8]) -> Option<Number> {
+pub(crate) fn parse(text: &[u8]) -> Option<Number> {
     let text =
         str::from_utf8(Some(text).filter(|text| text.len() <= LONGEST_TEXT)?).ok()?.to_ascii_lowercase();
     let unsigned = text.strip_prefix(['+', '-']).unwrap_or(&text);

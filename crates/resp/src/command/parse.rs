@@ -5,6 +5,7 @@ use ebb_protocol::old_receipts::is_old_receipt;
 
 use super::expiry::{Expiry, OnlyIf, Unit, When};
 use super::{Command, Condition};
+use crate::collection::Invocation;
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Protocol, Reply, SYNTAX_ERROR, excerpt};
 use crate::table::{Data, is};
@@ -102,6 +103,7 @@ fn parse(kind: Data, mut words: Vec<Bytes>) -> Result<Command, Mistake> {
         }
         (Data::Persist, [key]) => Command::Persist(take(key)),
         (Data::Ttl(unit), [key]) => Command::Ttl(take(key), unit),
+        (Data::Collection(verb), _) => Command::Collection(Invocation::parse(verb, words)?),
         _ => unreachable!("the table has the arity of {kind:?}"),
     })
 }

@@ -43,9 +43,15 @@ fn ifeq_sets_only_over_the_expected_value() {
 
 #[test]
 fn what_ebb_lacks_is_refused_by_name_and_aborts_a_transaction() {
-    for command in
-        ["LPUSH k v", "SET k v IFNE w", "EVAL x 0", "PUBLISH k v", "CLUSTER FAILOVER", "CONFIG SET save x"]
-    {
+    for command in [
+        "BLPOP k 0",
+        "XADD k * f v",
+        "SET k v IFNE w",
+        "EVAL x 0",
+        "PUBLISH k v",
+        "CLUSTER FAILOVER",
+        "CONFIG SET save x",
+    ] {
         let mut connection = Connection::logged_in();
         let reply = connection.say(command);
         assert!(reply.starts_with("-ERR") && reply.contains("Ebb does not support"), "{reply}");
@@ -104,7 +110,7 @@ fn a_page_ends_early_if_its_keys_could_take_long_to_match() {
 }
 
 /// The keys that a whole scan returns, sorted.
-fn scan(connection: &mut Connection, options: &str) -> Vec<String> {
+pub fn scan(connection: &mut Connection, options: &str) -> Vec<String> {
     let (mut cursor, mut found) = ("0".to_owned(), Vec::new());
     loop {
         let page = connection.say(&format!("SCAN {cursor} {options}"));

@@ -229,15 +229,13 @@ impl DiskStore {
             let (key, files) =
                 ((shard, tree.files(), Question::Keys { from, end, limit }), tree.without_memtables());
             Ok(reads.answer(key, move || (files.scan(from..end, limit), 0))?.and_then(|older| {
-                let mut deadlines = older.deadlines.into_iter().peekable();
-                let row = |(place, key): (usize, Bytes)| {
-                    let deadline = deadlines.next_if(|(of, _)| *of == place).map(|(_, deadline)| deadline);
-                    Row::new(rank_of(&key), key, Some(Value::new(Bytes::new(), deadline)))
+                let row = |(key, header): (Bytes, _)| {
+                    Row::new(rank_of(&key), key, Some(Value { header, bytes: Bytes::new() }))
                 };
-                let rows = older.keys.into_iter().enumerate().map(row).collect();
-                let rows = tree.over(from, rows);
-                let page = memtable::page(rows, older.next_rank.unwrap_or(end), limit)?;
-                Ok(KeyPage { next_rank: page.next_rank.or(older.next_rank), ..page })
+                let next_rank = older.next_rank;
+                let rows = tree.over(from, older.into_rows().map(row).collect());
+                let page = memtable::page(rows, next_rank.unwrap_or(end), limit)?;
+                Ok(KeyPage { next_rank: page.next_rank.or(next_rank), ..page })
             }))
         })
     }

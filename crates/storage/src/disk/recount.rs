@@ -47,12 +47,10 @@ impl Tree {
         let memtables = self.memtables.iter().map(|it| Arc::new(Memtable::clone(it))).collect();
         let (tree, millis) = (Tree { memtables, ..Tree::new(self.runs.clone(), 0) }, self.millis());
         Box::new(move |_| {
-            let mut page =
-                tree.scan(ranks, 2 * SMALL.0 as usize).ok().filter(|page| page.next_rank.is_none())?;
-            for (place, _) in page.deadlines.iter().rev().filter(|(_, deadline)| deadline.get() < millis) {
-                page.keys.swap_remove(*place);
-            }
-            Some(Recounted::Keys(page.keys))
+            let page = tree.scan(ranks, 2 * SMALL.0 as usize).ok().filter(|page| page.next_rank.is_none())?;
+            let live =
+                page.into_rows().filter(|(_, header)| header.deadline.is_none_or(|it| it.get() >= millis));
+            Some(Recounted::Keys(live.map(|(key, _)| key).collect()))
         })
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::ClusterId;
 use ebb_protocol::expiry::Now;
+use ebb_protocol::format::Features;
 use ebb_protocol::operation::{Keys, Operation, Outcome};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{rank_of, shard_of, slot_of};
@@ -31,9 +32,12 @@ pub struct Connection {
     pub is_stalled: bool,
     /// Of values, as a member would hold them for the last request.
     pub bytes_given: usize,
+    pub features: Features,
+    pub seed: u64,
+    pub is_full: bool,
 }
 
-struct Member;
+struct Member(Features);
 
 struct Shard<'a> {
     slot: u16,
@@ -64,7 +68,8 @@ impl Connection {
     pub fn feed(&mut self, bytes: &[u8]) -> BytesMut {
         self.input.extend_from_slice(bytes);
         let mut output = BytesMut::new();
-        while let Some(step) = self.session.next(&mut self.input, &Member) {
+        let member = Member(self.features.clone());
+        while let Some(step) = self.session.next(&mut self.input, &member) {
             assert!(!self.closed, "a step came after the close");
             match step {
                 Step::Reply(reply) => output.extend_from_slice(&reply),
@@ -76,17 +81,18 @@ impl Connection {
                 Step::Run(_) if self.is_stalled => {}
                 Step::Run(request) if request.needs_a_join() => {
                     let (parts, mut join) = request.split();
-                    let parts = parts.iter().enumerate().rev();
+                    let parts = parts.into_iter().enumerate().rev();
                     output.extend(parts.filter_map(|(place, part)| join.add(place, self.run(part))));
                 }
                 Step::Inspect(inspection) => output.extend_from_slice(&inspection.reply(Default::default())),
-                Step::Run(request) => output.extend_from_slice(&self.run(&request)),
+                Step::Run(request) => output.extend_from_slice(&self.run(request)),
             }
         }
         output
     }
 
-    fn run(&mut self, request: &Request) -> Bytes {
+    fn run(&mut self, mut request: Request) -> Bytes {
+        request.seed(self.seed);
         let Self { keys, tokens, written, now, .. } = self;
         let mut shard = Shard {
             slot: request.slot(),
@@ -98,7 +104,10 @@ impl Connection {
             bytes_given: 0,
         };
         let mut reply = BytesMut::new();
-        ebb_resp::encode(&Outcome::Done(request.run(&mut shard).unwrap()), request.protocol(), &mut reply);
+        let is_refused = self.is_full && request.may_add_data() && request.needs_room(&mut shard).unwrap();
+        let outcome =
+            if is_refused { Outcome::NoRoom } else { Outcome::Done(request.run(&mut shard).unwrap()) };
+        ebb_resp::encode(&outcome, request.protocol(), &mut reply);
         self.bytes_given = shard.bytes_given;
         reply.freeze()
     }
@@ -124,6 +133,10 @@ impl Server for Member {
     fn users(&self) -> &Users {
         static USERS: std::sync::LazyLock<Users> = std::sync::LazyLock::new(|| Users::only_default("secret"));
         &USERS
+    }
+
+    fn features(&self) -> &Features {
+        &self.0
     }
 
     fn topology(&self) -> Topology {
@@ -197,6 +210,6 @@ impl Keys for Shard<'_> {
         keys.sort_by_key(|key| rank_of(key));
         let next_rank = keys.get(limit).map(|key| rank_of(key));
         keys.truncate(limit);
-        Ok(KeyPage { keys, next_rank, ..KeyPage::default() })
+        Ok(KeyPage::of(keys.into_iter().map(|key| (key.clone(), self.keys[&key].header)), next_rank))
     }
 }

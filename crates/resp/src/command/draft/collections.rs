@@ -1,0 +1,157 @@
+//! A draft's collections. Each is unpacked when it is first used, and packed when the request ends.
+//!
+//! An empty collection and an absent key are the same thing, so no command has to create or delete one.
+
+use bytes::Bytes;
+use ebb_protocol::expiry::Deadline;
+use ebb_protocol::value::{Header, Value, ValueType};
+
+use super::{Draft, Stop};
+use crate::collection::{Collection, Hash, List, Meter, Set, SortedSet, Word, length_of};
+use crate::reply::{Reply, WRONG_TYPE};
+
+/// The memory for one request's unpacked collections and their commands' words.
+const MAX_HELD_BYTES: usize = 96 << 20;
+/// About what an element takes beyond its bytes.
+const ELEMENT_BYTES: usize = 48;
+const HOLDS_TOO_MUCH: &str = "ERR request uses too many collections: they may take 96 MiB of memory at once";
+const TOO_LARGE: &str = "ERR collection is too large: a hash, set, sorted set or list may take 1 MiB";
+const UNREADABLE: &str = "ERR this key's value is in no layout that this release of Ebb can read";
+
+pub(super) struct Unpacked<'a> {
+    collection: Collection<'a>,
+    deadline: Option<Deadline>,
+    /// Even if no element has changed.
+    must_be_written: bool,
+}
+
+impl Unpacked<'_> {
+    pub fn header(&self) -> Header {
+        Header { value_type: self.collection.value_type(), deadline: self.deadline }
+    }
+
+    pub fn set_deadline(&mut self, deadline: Option<Deadline>) {
+        (self.deadline, self.must_be_written) = (deadline, true);
+    }
+
+    fn is_changed(&self) -> bool {
+        self.must_be_written || self.collection.is_changed()
+    }
+}
+
+macro_rules! openers {
+    ($($name:ident $kind:ident),*) => {$(
+        pub fn $name(&mut self, key: Word<'a>) -> Result<&mut $kind<'a>, Stop> {
+            match self.open(key, ValueType::$kind)? {
+                Collection::$kind(collection) => Ok(collection),
+                _ => Err(WRONG_TYPE.into()),
+            }
+        }
+    )*};
+}
+
+impl<'a> Draft<'a> {
+    openers!(hash Hash, set Set, sorted_set SortedSet, list List);
+
+    /// The number of a collection's elements, which needn't be unpacked for that.
+    pub fn length(&mut self, key: &[u8], wanted: ValueType) -> Result<usize, Stop> {
+        if let Some(Unpacked { collection, .. }) = self.unpacked(key) {
+            return if collection.value_type() == wanted {
+                Ok(collection.len())
+            } else {
+                Err(WRONG_TYPE.into())
+            };
+        }
+        Ok(self.packed(key, wanted)?.map_or(0, |(length, _)| length))
+    }
+
+    /// It replaces a value of any type, with its deadline. Returns its length.
+    pub fn store(&mut self, key: Word<'a>, collection: Collection<'a>) -> Result<usize, Stop> {
+        let length = collection.len();
+        self.count_held(length * ELEMENT_BYTES)?;
+        if length > 0 || self.presence(key)?.is_some() {
+            self.collections.insert(key, Unpacked { collection, deadline: None, must_be_written: true });
+        }
+        Ok(length)
+    }
+
+    /// Copies words to where they last as long as the request, so that collections can take them.
+    pub fn hold(&mut self, words: &[Bytes]) -> Result<&'a [Word<'a>], Stop> {
+        self.count_held(words.iter().map(|word| word.len() + ELEMENT_BYTES).sum())?;
+        let arena = self.arena;
+        Ok(arena.alloc_slice_fill_iter(words.iter().map(|word| &*arena.alloc_slice_copy(word))))
+    }
+
+    pub fn hold_one(&mut self, word: &[u8]) -> Result<Word<'a>, Stop> {
+        self.count_held(word.len())?;
+        Ok(self.arena.alloc_slice_copy(word))
+    }
+
+    pub fn meter(&self) -> Meter<'a> {
+        self.meter
+    }
+
+    /// Holds what the meter shows to the limit on reads.
+    pub fn count_work(&mut self) -> Result<(), Stop> {
+        self.count_read(self.meter.0.take())
+    }
+
+    /// `None` unless the key has a collection that is unpacked. Only then are the draft's other maps out of date.
+    pub(super) fn unpacked(&mut self, key: &[u8]) -> Option<&mut Unpacked<'a>> {
+        if self.collections.get(key)?.collection.len() == 0 && self.collections.remove(key)?.is_changed() {
+            self.delete(key);
+        }
+        self.collections.get_mut(key)
+    }
+
+    pub(super) fn pack_all(&mut self) -> Result<(), Stop> {
+        while let Some((&key, _)) = self.collections.first_key_value() {
+            self.pack(key)?;
+        }
+        Ok(())
+    }
+
+    /// The only way from a collection to a value, so none is ever stored empty or too large.
+    pub(super) fn pack(&mut self, key: &[u8]) -> Result<(), Stop> {
+        self.unpacked(key);
+        let Some(mut unpacked) = self.collections.remove(key).filter(Unpacked::is_changed) else {
+            return Ok(());
+        };
+        self.meter.steps(unpacked.collection.len());
+        let bytes = unpacked.collection.pack().ok_or(Stop::Limit(TOO_LARGE))?;
+        self.meter.bytes(bytes.len());
+        self.count_work()?;
+        self.rewrite(Bytes::copy_from_slice(key), Value { header: unpacked.header(), bytes })
+    }
+
+    /// What it gives has another type only if it was unpacked before.
+    fn open(&mut self, key: Word<'a>, wanted: ValueType) -> Result<&mut Collection<'a>, Stop> {
+        self.count_work()?;
+        if self.unpacked(key).is_none() {
+            let (collection, deadline) = match self.packed(key, wanted)? {
+                Some((length, Value { header, bytes })) => {
+                    self.count_held(length * ELEMENT_BYTES)?;
+                    (Collection::unpack(wanted, self.hold_one(&bytes)?, self.meter), header.deadline)
+                }
+                None => (Collection::empty(wanted, self.meter), None),
+            };
+            let collection = collection.ok_or(Reply::error(UNREADABLE))?;
+            self.collections.insert(key, Unpacked { collection, deadline, must_be_written: false });
+        }
+        Ok(&mut self.collections.get_mut(key).expect("it is unpacked").collection)
+    }
+
+    /// With its length.
+    fn packed(&mut self, key: &[u8], wanted: ValueType) -> Result<Option<(usize, Value)>, Stop> {
+        let Some(value) = self.value(&Bytes::copy_from_slice(key))? else { return Ok(None) };
+        if value.header.value_type != wanted {
+            return Err(WRONG_TYPE.into());
+        }
+        Ok(Some((length_of(&value.bytes).ok_or(Reply::error(UNREADABLE))?, value)))
+    }
+
+    fn count_held(&mut self, bytes: usize) -> Result<(), Stop> {
+        self.held_bytes += bytes;
+        if self.held_bytes > MAX_HELD_BYTES { Err(Stop::Limit(HOLDS_TOO_MUCH)) } else { Ok(()) }
+    }
+}
