@@ -18,6 +18,7 @@ tests:
           - exp_labels: {cluster: stuck, severity: ticket}
             exp_annotations:
               summary: "A removal in stuck has made no progress for 15 minutes. Run: ebb status stuck"
+              runbook_url: docs/alerts.md#ebbremovalstuck
 
   - name: shards that stay short of copies are reported, and a quick repair is not
     interval: 1m
@@ -31,7 +32,9 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {cluster: short, severity: ticket}
-            exp_annotations: {summary: 4 shards of short have fewer than 3 full copies.}
+            exp_annotations:
+              summary: 4 shards of short have fewer than 3 full copies.
+              runbook_url: docs/alerts.md#ebbshardsshortofcopies
 
   - name: coordinators in too few zones are reported
     interval: 1m
@@ -44,7 +47,9 @@ tests:
         eval_time: 15m
         exp_alerts:
           - exp_labels: {cluster: db, severity: ticket}
-            exp_annotations: {summary: "The coordinators of db span too few zones, or some are down."}
+            exp_annotations:
+              summary: "The coordinators of db span too few zones, or some are down."
+              runbook_url: docs/alerts.md#ebbcoordinatorspread
 
   - name: an operator whose passes all fail is reported, unless the database is down
     interval: 1m
@@ -62,6 +67,7 @@ tests:
           - exp_labels: {cluster: failing, severity: ticket}
             exp_annotations:
               summary: "No pass of the operator over failing has succeeded lately. Run: ebb logs ebb-operator"
+              runbook_url: docs/alerts.md#ebboperatorfailing
 
   - name: only the member with slow syncs is reported
     interval: 1m
@@ -76,7 +82,9 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {member: db-1, host: a-1, severity: ticket}
-            exp_annotations: {summary: "Syncs of db-1 on a-1 are slow, and the writes of its shards wait for them."}
+            exp_annotations:
+              summary: "Syncs of db-1 on a-1 are slow, and the writes of its shards wait for them."
+              runbook_url: docs/alerts.md#ebbslowdisk
 
   - name: a cluster that cannot be reached is not reported as down
     interval: 1m
@@ -90,13 +98,16 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: {cluster: down, state: down, severity: page}
-            exp_annotations: {summary: "The coordinators of down have no leader. Run: ebb status down"}
+            exp_annotations:
+              summary: "The coordinators of down have no leader. Run: ebb status down"
+              runbook_url: docs/alerts.md#ebbclusterdown
       - alertname: EbbClusterUnreachable
         eval_time: 5m
         exp_alerts:
           - exp_labels: {cluster: far, severity: page}
             exp_annotations:
               summary: The orchestrator cannot reach the coordinators of far, which may still serve clients.
+              runbook_url: docs/alerts.md#ebbclusterunreachable
 
   - name: a disk that is filling pages well before writes stop, and one that stands still only gets a ticket
     interval: 1m
@@ -109,12 +120,16 @@ tests:
         eval_time: 30m
         exp_alerts:
           - exp_labels: {host: filling, severity: page}
-            exp_annotations: {summary: "Writes will soon be refused for lack of room on filling. Run: ebb status"}
+            exp_annotations:
+              summary: "Writes will soon be refused for lack of room on filling. Run: ebb status"
+              runbook_url: docs/alerts.md#ebbwritesabouttostop
       - alertname: EbbDiskNearlyFull
         eval_time: 30m
         exp_alerts:
           - exp_labels: {host: steady, severity: ticket}
-            exp_annotations: {summary: The disk of steady is over 85% full.}
+            exp_annotations:
+              summary: The disk of steady is over 85% full.
+              runbook_url: docs/alerts.md#ebbdisknearlyfull
 
   - name: a lasting lack of headroom is reported, and one that a compaction ends is not
     interval: 1m
@@ -126,7 +141,9 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: {cluster: grown, severity: ticket}
-            exp_annotations: {summary: "grown lacks the room to rebuild a lost zone. Run: ebb status grown"}
+            exp_annotations:
+              summary: "grown lacks the room to rebuild a lost zone. Run: ebb status grown"
+              runbook_url: docs/alerts.md#ebbheadroomoutgrown
 
   - name: a dead agent and a dead endpoint are reported, and a reboot is not
     interval: 1m
@@ -139,12 +156,16 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {host: dead, severity: ticket}
-            exp_annotations: {summary: "No agent reports from dead. Run there: ebb up"}
+            exp_annotations:
+              summary: "No agent reports from dead. Run there: ebb up"
+              runbook_url: docs/alerts.md#ebbhostdown
       - alertname: EbbEndpointDown
         eval_time: 2m
         exp_alerts:
           - exp_labels: {cluster: db, severity: page}
-            exp_annotations: {summary: "The endpoint of db is silent, so new clients may fail to connect. Run: ebb up"}
+            exp_annotations:
+              summary: "The endpoint of db is silent, so new clients may fail to connect. Run: ebb up"
+              runbook_url: docs/alerts.md#ebbendpointdown
 
   - name: a backup is reported if it stays behind, and after a gap
     interval: 1m
@@ -159,17 +180,23 @@ tests:
         eval_time: 8m
         exp_alerts:
           - exp_labels: {cluster: db, severity: ticket}
-            exp_annotations: {summary: "Part of the backup of db keeps failing. Run: ebb status db"}
+            exp_annotations:
+              summary: "Part of the backup of db keeps failing. Run: ebb status db"
+              runbook_url: docs/alerts.md#ebbbackupfailing
       - alertname: EbbBackupLagging
         eval_time: 8m
         exp_alerts:
           - exp_labels: {cluster: db, severity: page}
-            exp_annotations: {summary: "The backup of db is behind. Run: ebb status db"}
+            exp_annotations:
+              summary: "The backup of db is behind. Run: ebb status db"
+              runbook_url: docs/alerts.md#ebbbackuplagging
       - alertname: EbbBackupGap
         eval_time: 8m
         exp_alerts:
           - exp_labels: {cluster: well, severity: ticket}
-            exp_annotations: {summary: "The backup of well missed some of the log. `ebb backup list` shows what can be restored."}
+            exp_annotations:
+              summary: "The backup of well missed some of the log. `ebb backup list` shows what can be restored."
+              runbook_url: docs/alerts.md#ebbbackupgap
 
   - name: replicas that differ page at once
     interval: 1m
@@ -180,7 +207,9 @@ tests:
         eval_time: 1m
         exp_alerts:
           - exp_labels: {cluster: db, severity: page}
-            exp_annotations: {summary: "Replicas of db hold different rows. Run: ebb status db"}
+            exp_annotations:
+              summary: "Replicas of db hold different rows. Run: ebb status db"
+              runbook_url: docs/alerts.md#ebbreplicasdiffer
 
   - name: a jump of the clocks is reported if it lasts
     interval: 1m
@@ -192,4 +221,28 @@ tests:
         eval_time: 4m
         exp_alerts:
           - exp_labels: {cluster: db, severity: ticket}
-            exp_annotations: {summary: The time of day has jumped on hosts of db. Check their time server.}
+            exp_annotations:
+              summary: The time of day has jumped on hosts of db. Check their time server.
+              runbook_url: docs/alerts.md#ebbclockjumped
+
+  - name: slow requests are reported if they last, even with lulls, and a failover's moment is not
+    interval: 30s
+    input_series:
+      - {series: 'ebb_cluster_flagged{cluster="slow", flag="slow"}', values: 1 1 1 0 1 1 1 0 1 1 1 0 1 1 1 0 1}
+      - {series: 'ebb_cluster_flagged{cluster="blip", flag="slow"}', values: 0x10 1 0x5}
+      - {series: 'ebb_cluster_flagged{cluster="full", flag="failing"}', values: 0x4 1x12}
+    alert_rule_test:
+      - alertname: EbbClientsSlow
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {cluster: slow, flag: slow, severity: page}
+            exp_annotations:
+              summary: "Requests to slow are slow. Run: ebb diagnose slow"
+              runbook_url: docs/alerts.md#ebbclientsslow
+      - alertname: EbbClientsFailing
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {cluster: full, flag: failing, severity: page}
+            exp_annotations:
+              summary: "Requests to full get errors. Run: ebb diagnose full"
+              runbook_url: docs/alerts.md#ebbclientsfailing

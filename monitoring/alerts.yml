@@ -1,4 +1,5 @@
-# Example Prometheus alert rules for Ebb. docs/monitoring.md explains the metrics.
+# Example Prometheus alert rules for Ebb. docs/monitoring.md explains the metrics, and docs/alerts.md each alert.
+# Put the address of your copy of the manual in front of each runbook_url.
 groups:
   - name: ebb
     rules:
@@ -8,6 +9,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The coordinators of {{ $labels.cluster }} have no leader. Run: ebb status {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbclusterdown
 
       # The state may flip between these two, so this one goes by the silence that they share.
       - alert: EbbClusterUnreachable
@@ -16,6 +18,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The orchestrator cannot reach the coordinators of {{ $labels.cluster }}, which may still serve clients."
+          runbook_url: docs/alerts.md#ebbclusterunreachable
 
       - alert: EbbDataAtRisk
         expr: ebb_cluster_at_risk == 1 unless sum without (copies) (ebb_shards_by_copies{copies=~"0|1"}) > 0
@@ -23,6 +26,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Copies of {{ $labels.cluster }} cannot be relied on. Run: ebb status {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbdataatrisk
 
       - alert: EbbClusterBlocked
         expr: ebb_cluster_state{state=~"blocked|rolledBack"} == 1
@@ -30,6 +34,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.cluster }} is {{ $labels.state }}, and may need a person. Run: ebb status {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbclusterblocked
 
       - alert: EbbClusterOverloaded
         expr: ebb_cluster_overloaded_members > 0
@@ -37,12 +42,39 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.cluster }} is sent more than it can serve. Run: ebb top {{ $labels.cluster }} --by client"
+          runbook_url: docs/alerts.md#ebbclusteroverloaded
+
+      # Ebb judges these itself, so that `ebb status`, the page and the alerts agree.
+      - alert: EbbClientsSlow
+        expr: avg_over_time(ebb_cluster_flagged{flag="slow"}[3m]) > 0.5
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "Requests to {{ $labels.cluster }} are slow. Run: ebb diagnose {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbclientsslow
+
+      - alert: EbbClientsFailing
+        expr: avg_over_time(ebb_cluster_flagged{flag="failing"}[2m]) > 0.5
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Requests to {{ $labels.cluster }} get errors. Run: ebb diagnose {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbclientsfailing
+
+      - alert: EbbGatewaysUnreachable
+        expr: ebb_cluster_flagged{flag="unreachable"} == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway of {{ $labels.cluster }} reports. Run: ebb diagnose {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbgatewaysunreachable
 
       - alert: EbbRolloutHalted
         expr: ebb_rollouts{state="halted"} > 0
         labels: {severity: ticket}
         annotations:
           summary: "A rollout has halted. Run: ebb get rollouts"
+          runbook_url: docs/alerts.md#ebbrollouthalted
 
       - alert: EbbShardsNotWritable
         expr: ebb_shards - ebb_shards_writable > 0
@@ -50,6 +82,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} shards of {{ $labels.cluster }} refuse writes."
+          runbook_url: docs/alerts.md#ebbshardsnotwritable
 
       - alert: EbbShardsShortOfCopies
         expr: ebb_shards - ebb_shards_fully_replicated > 0
@@ -57,6 +90,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} shards of {{ $labels.cluster }} have fewer than 3 full copies."
+          runbook_url: docs/alerts.md#ebbshardsshortofcopies
 
       - alert: EbbShardsOnLastCopy
         expr: sum without (copies) (ebb_shards_by_copies{copies=~"0|1"}) > 0
@@ -64,6 +98,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} shards of {{ $labels.cluster }} have at most one full copy."
+          runbook_url: docs/alerts.md#ebbshardsonlastcopy
 
       # A long drain writes no ledger record for a while, so it counts as stuck only if no bytes move either.
       - alert: EbbRemovalStuck
@@ -74,6 +109,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A removal in {{ $labels.cluster }} has made no progress for 15 minutes. Run: ebb status {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbremovalstuck
 
       - alert: EbbCoordinatorSpread
         expr: ebb_coordinator_zones < ebb_coordinator_zones_required or ebb_coordinators_up < ebb_coordinators_desired
@@ -81,6 +117,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The coordinators of {{ $labels.cluster }} span too few zones, or some are down."
+          runbook_url: docs/alerts.md#ebbcoordinatorspread
 
       # Drains stop at 85% and writes at 100%, of a member's room and of a disk alike.
       - alert: EbbVolumeNearlyFull
@@ -89,6 +126,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.member }} on {{ $labels.host }} has under 15% of its space left."
+          runbook_url: docs/alerts.md#ebbvolumenearlyfull
 
       - alert: EbbDiskNearlyFull
         expr: ebb_host_disk_fullness > 0.85
@@ -96,6 +134,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.host }} is over 85% full."
+          runbook_url: docs/alerts.md#ebbdisknearlyfull
 
       - alert: EbbHeadroomOutgrown
         expr: ebb_headroom_outgrown == 1
@@ -103,6 +142,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.cluster }} lacks the room to rebuild a lost zone. Run: ebb status {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbheadroomoutgrown
 
       - alert: EbbWritesAboutToStop
         expr: >
@@ -113,6 +153,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Writes will soon be refused for lack of room on {{ $labels.host }}. Run: ebb status"
+          runbook_url: docs/alerts.md#ebbwritesabouttostop
 
       - alert: EbbDiskFailed
         expr: ebb_host_disk_failed == 1
@@ -120,6 +161,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.host }} can't be written to."
+          runbook_url: docs/alerts.md#ebbdiskfailed
 
       - alert: EbbOperatorDown
         expr: ebb_operator_up == 0
@@ -127,6 +169,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The operator is not running. Run: ebb logs ebb-operator"
+          runbook_url: docs/alerts.md#ebboperatordown
 
       # While the database is down, passes fail for a reason that EbbClusterDown already reports.
       - alert: EbbOperatorFailing
@@ -137,6 +180,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "No pass of the operator over {{ $labels.cluster }} has succeeded lately. Run: ebb logs ebb-operator"
+          runbook_url: docs/alerts.md#ebboperatorfailing
 
       - alert: EbbSlowDisk
         expr: histogram_quantile(0.99, rate(ebb_member_sync_duration_seconds_bucket[5m])) > 0.5
@@ -144,6 +188,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Syncs of {{ $labels.member }} on {{ $labels.host }} are slow, and the writes of its shards wait for them."
+          runbook_url: docs/alerts.md#ebbslowdisk
 
       - alert: EbbHostDown
         expr: ebb_host_ready == 0
@@ -151,6 +196,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "No agent reports from {{ $labels.host }}. Run there: ebb up"
+          runbook_url: docs/alerts.md#ebbhostdown
 
       - alert: EbbBackupLagging
         expr: ebb_backup_lag_seconds > 60
@@ -158,6 +204,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The backup of {{ $labels.cluster }} is behind. Run: ebb status {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbbackuplagging
 
       - alert: EbbBackupFailing
         expr: ebb_backup_failing == 1
@@ -165,18 +212,21 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Part of the backup of {{ $labels.cluster }} keeps failing. Run: ebb status {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbbackupfailing
 
       - alert: EbbBackupGap
         expr: increase(ebb_backup_gaps_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "The backup of {{ $labels.cluster }} missed some of the log. `ebb backup list` shows what can be restored."
+          runbook_url: docs/alerts.md#ebbbackupgap
 
       - alert: EbbReplicasDiffer
         expr: ebb_cluster_replicas_differ == 1
         labels: {severity: page}
         annotations:
           summary: "Replicas of {{ $labels.cluster }} hold different rows. Run: ebb status {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbreplicasdiffer
 
       - alert: EbbClockJumped
         expr: ebb_cluster_clock_jumped == 1
@@ -184,6 +234,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The time of day has jumped on hosts of {{ $labels.cluster }}. Check their time server."
+          runbook_url: docs/alerts.md#ebbclockjumped
 
       - alert: EbbEndpointDown
         expr: ebb_endpoint_up == 0
@@ -191,6 +242,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The endpoint of {{ $labels.cluster }} is silent, so new clients may fail to connect. Run: ebb up"
+          runbook_url: docs/alerts.md#ebbendpointdown
 
       - alert: EbbGatewayDown
         expr: ebb_gateway_up == 0
@@ -198,6 +250,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The gateway on {{ $labels.host }} is silent, and others serve its slots. See gateway/log in that host's folder."
+          runbook_url: docs/alerts.md#ebbgatewaydown
 
       - alert: EbbGatewayClosesConnections
         expr: rate(ebb_gateway_closed_connections_total[5m]) > 0
@@ -205,6 +258,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The gateway on {{ $labels.host }} is at a limit, and closes connections of {{ $labels.cluster }}."
+          runbook_url: docs/alerts.md#ebbgatewayclosesconnections
 
       - alert: EbbMemberSidelined
         expr: ebb_member_sidelined == 1
@@ -212,6 +266,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.member }} on {{ $labels.host }} is slow, and others hold its data. Run: ebb status {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbmembersidelined
 
       - alert: EbbControllerDown
         expr: ebb_controller_ready == 0
@@ -219,6 +274,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.controller }} is not ready, so the orchestrator survives one failure fewer. Run: ebb get controllers"
+          runbook_url: docs/alerts.md#ebbcontrollerdown
 
       - alert: EbbTwoControllers
         expr: count without (controller) (ebb_controller_ready) == 2
@@ -226,6 +282,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "There are only two controllers, so the loss of either stops the orchestrator. Run: ebb up --join"
+          runbook_url: docs/alerts.md#ebbtwocontrollers
 
       - alert: EbbOrchestratorDown
         expr: absent(ebb_operator_up)
@@ -233,3 +290,4 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The orchestrator cannot be scraped, so no other Ebb alert can fire. Run: ebb up"
+          runbook_url: docs/alerts.md#ebborchestratordown

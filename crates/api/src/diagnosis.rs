@@ -17,6 +17,12 @@ pub struct Gathered<Row> {
 pub struct TopRow {
     pub name: String,
     pub requests_per_second: f64,
+    /// Of all requests.
+    #[serde(default)]
+    pub share: f64,
+    /// A hash tag's primary.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

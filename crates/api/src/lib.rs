@@ -27,6 +27,7 @@ mod query;
 mod record;
 mod report;
 mod request;
+mod serving;
 mod spec;
 mod upgrade;
 pub mod words;
@@ -57,6 +58,7 @@ pub use query::*;
 pub use record::*;
 pub use report::*;
 pub use request::*;
+pub use serving::*;
 pub use spec::*;
 pub use upgrade::*;
 

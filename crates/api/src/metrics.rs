@@ -64,6 +64,9 @@ pub struct GatewayReport {
     /// With the one that a person has supplied for clients.
     #[serde(default)]
     pub certificate_problem: Option<String>,
+    /// Once it has served a request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub process: Option<ebb_protocol::metrics::vitals::ProcessUsage>,
 }
 
 /// What the orchestrator has measured of one cluster since its last review.

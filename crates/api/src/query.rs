@@ -124,6 +124,8 @@ pub enum Query {
     },
     Slowlog {
         cluster: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        since: Option<Duration>,
     },
     /// Begins a comparison of its replicas, and gives the Unix millisecond that names it.
     Compare {
@@ -135,6 +137,11 @@ pub enum Query {
     /// Answered with a [`LocalGatewayAnswer`](crate::LocalGatewayAnswer).
     LocalGateway(Box<crate::LocalGatewayCall>),
     Plan(crate::Selection),
+    Diagnose {
+        cluster: String,
+        /// It is heeded only for a caller who may see the names of keys.
+        names_tags: bool,
+    },
 }
 
 /// Which objects a watch copies.

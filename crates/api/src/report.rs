@@ -60,6 +60,8 @@ pub struct Status {
     pub rebuild: Option<Rebuild>,
     pub free_bytes: u64,
     pub load: Load,
+    #[serde(default)]
+    pub serving: crate::Serving,
     /// Of the spec's backup.
     pub backup: Option<crate::BackupStatus>,
     pub backup_request: Option<crate::BackupRequest>,

@@ -16,6 +16,27 @@ pub fn bytes(bytes: u64) -> String {
     bytesize::ByteSize(bytes).display().iec().to_string()
 }
 
+/// Such as `0.25 ms`, `40 ms` or `3 min 5 s`.
+pub fn seconds(seconds: f64) -> String {
+    let whole = seconds.round() as u64;
+    match seconds {
+        ..0.01 => format!("{:.2} ms", seconds * 1e3),
+        ..1.0 => format!("{:.0} ms", seconds * 1e3),
+        ..60.0 => format!("{seconds:.1} s"),
+        ..3600.0 => format!("{} min {} s", whole / 60, whole % 60),
+        _ => format!("{} h {} min", whole / 3600, whole / 60 % 60),
+    }
+}
+
+pub fn micros(micros: u64) -> String {
+    seconds(micros as f64 / 1e6)
+}
+
+/// Of a share between 0 and 1.
+pub fn percent(share: f64) -> String {
+    format!("{:.0}%", share * 100.0)
+}
+
 /// `pool=gold,rack=7`, or `none`.
 pub fn labels(labels: &std::collections::BTreeMap<String, String>) -> String {
     let terms = Vec::from_iter(labels.iter().map(|(key, value)| format!("{key}={value}")));

@@ -1,18 +1,28 @@
-//! `ebb top`, `ebb clients` and `ebb slowlog`.
+//! `ebb diagnose`, `ebb top`, `ebb clients` and `ebb slowlog`.
+
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::{Subcommand, ValueEnum};
-use ebb_api::{Client, Gathered};
+use ebb_api::{Client, Gathered, Period};
 use ebb_protocol::traffic::Grouping;
 
 use crate::output::{self, Format};
 use crate::view::units::some_of;
-use crate::view::{addresses, traffic};
+use crate::view::{addresses, diagnosis, traffic};
 
 /// Commands that ask a cluster's gateways.
 #[derive(Subcommand)]
 pub enum Diagnose {
-    /// Show the busiest members, shards, keys or clients of about the last 30 s
+    /// Watch a cluster for a few seconds, and name the likely cause of slow or failing requests
+    #[command(name = "diagnose")]
+    Cause {
+        name: String,
+        /// Also write a JSON file for a bug report, with logs and events, but no passwords, keys or values
+        #[arg(long, value_name = "FILE")]
+        bundle: Option<PathBuf>,
+    },
+    /// Show the busiest members, shards, hash tags, keys or clients of about the last 30 s
     Top {
         name: String,
         /// What to count requests by
@@ -38,6 +48,9 @@ pub enum Diagnose {
     /// Show the slowest requests of the last 10 minutes, and where each waited
     Slowlog {
         name: String,
+        /// Show only those of this last stretch of time, such as 2m
+        #[arg(long, value_name = "TIME")]
+        since: Option<Period>,
         /// How many to show
         #[arg(long, value_name = "N", default_value = "20", value_parser = clap::value_parser!(u16).range(1..=1000))]
         limit: u16,
@@ -48,16 +61,27 @@ pub enum Diagnose {
 pub enum By {
     Member,
     Shard,
+    Tag,
     Key,
     Client,
 }
 
 pub async fn run(client: &Client, action: Diagnose, format: Format) -> Result<()> {
     match action {
+        Diagnose::Cause { name, bundle } => {
+            let found = client.diagnose(&name, bundle.is_none()).await?;
+            format.print(&found, diagnosis::text)?;
+            if let Some(path) = bundle {
+                crate::bundle::write(client, &found, &path).await?;
+                output::note(&format!("wrote {}", path.display()));
+            }
+            Ok(())
+        }
         Diagnose::Top { name, by, limit } => {
             let by = match by {
                 By::Member => Grouping::Member,
                 By::Shard => Grouping::Shard,
+                By::Tag => Grouping::Tag,
                 By::Key => Grouping::Key,
                 By::Client => Grouping::Client,
             };
@@ -80,8 +104,9 @@ pub async fn run(client: &Client, action: Diagnose, format: Format) -> Result<()
             let row = client.kill_client(&name, &id).await?;
             format.print(&[row], |[row]| format!("closed {id}, from {}\n", row.info.address))
         }
-        Diagnose::Slowlog { name, limit } => {
-            format.print(&first_rows(client.slowlog(&name).await?, limit.into())[..], traffic::slowlog)
+        Diagnose::Slowlog { name, since, limit } => {
+            let rows = client.slowlog(&name, since.map(|it| it.0)).await?;
+            format.print(&first_rows(rows, limit.into())[..], traffic::slowlog)
         }
     }
 }

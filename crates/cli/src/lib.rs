@@ -6,6 +6,7 @@ mod access;
 mod args;
 mod backup;
 mod bench;
+mod bundle;
 mod change;
 mod compare;
 pub mod demo;

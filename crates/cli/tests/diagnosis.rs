@@ -1,4 +1,4 @@
-//! `ebb top`, `ebb clients` and `ebb slowlog`, and their counterparts at one gateway.
+//! `ebb diagnose`, `ebb top`, `ebb clients` and `ebb slowlog`, and their counterparts at one gateway.
 
 mod support;
 
@@ -45,6 +45,79 @@ fn top_names_the_hot_key_with_its_shard_its_member_and_its_client() {
     assert!(lines(&mut connections[0], "CLIENT LIST").iter().any(|line| line.contains(&address)));
     ebb.fails(1, "top nope");
     ebb.fails(2, "top db --by zone");
+}
+
+#[test]
+fn a_tag_is_counted_over_its_keys_and_named_only_to_those_who_may_see_keys() {
+    let ebb = Ebb::with_three_members(8);
+    let mut connection = connect(&ebb, "db", 0);
+    let mut send = || {
+        for key in 0..40 {
+            call(&mut connection, &format!("SET {}{key}{{secret-tag}} secret-value", "long".repeat(40)));
+        }
+        (0..10).for_each(|key| drop(call(&mut connection, &format!("GET secret-key-{key}"))));
+    };
+    send();
+    let tags = ebb.list("top db --by tag");
+    assert_eq!((text(&tags[0]["name"]), &tags[0]["share"], tags.len()), ("{secret-tag}", &0.8.into(), 11));
+    eventually("the tag's primary to be named", || {
+        send();
+        let primary = support::shard_of(&ebb.list("shards db"), "{secret-tag}")["primary"].clone();
+        let tag = ebb.json("diagnose db")["symptoms"]["tags"][0].clone();
+        (tag["name"] == "{secret-tag}" && tag["member"] == primary).then_some(())
+    });
+
+    let file = ebb.home().join("bundle.json");
+    ebb.ok(&format!("diagnose db --bundle {}", file.display()));
+    let bundle = std::fs::read_to_string(file).unwrap();
+    let parts: serde_json::Value = serde_json::from_str(&bundle).unwrap();
+    assert!(parts["logs"]["db-1"][0].is_string() && parts["slowlog"]["rows"][0].is_object(), "{bundle}");
+    let password = ebb_check::Endpoint::parse(&ebb.endpoint("db")).unwrap().password;
+    let viewer_key = std::fs::read_to_string(ebb.home().join("viewer-key")).unwrap();
+    for secret in ["secret-", "longlong", &password, viewer_key.trim()] {
+        assert!(!bundle.contains(secret), "{secret} is in the bundle");
+    }
+
+    let token = ebb.home().join("viewer.token");
+    std::fs::write(&token, ebb.ok("token create ana --role viewer")).unwrap();
+    let url = format!(
+        "https://{}",
+        std::fs::read_to_string(ebb.home().join("orchestrator/address")).unwrap().trim()
+    );
+    let viewer = ebb_api::Client::for_url(&url, &token).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        send();
+        let tags = viewer.diagnose("db", true).await.unwrap().symptoms.tags;
+        assert!(tags.iter().all(|tag| tag.name.is_none()), "{tags:?}");
+        let refusal = viewer.top("db", ebb_protocol::traffic::Grouping::Tag).await.unwrap_err();
+        assert_eq!(refusal.kind, ebb_api::ErrorKind::Refused);
+    });
+}
+
+#[test]
+fn status_flags_slow_requests_and_diagnose_names_their_disks_and_then_a_frozen_gateway() {
+    let ebb = Ebb::with_three_members(4);
+    let mut connection = connect(&ebb, "db", 0);
+    let finds = |words: &str| ebb.json("diagnose db")["findings"].to_string().contains(words).then_some(());
+    ebb.ok("chaos slow all --disk 400ms");
+    let is_done = std::sync::atomic::AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(std::sync::atomic::Ordering::Relaxed)
+                && connection.call(&["INCR", "key"]).is_ok()
+            {}
+        });
+        let checks = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            eventually("the fleet's table to flag it", || ebb.ok("status").contains("SLOW").then_some(()));
+            eventually("the disks to be named", || finds("disks are slow, on all 3 members"));
+        }));
+        is_done.store(true, std::sync::atomic::Ordering::Relaxed);
+        checks.unwrap();
+    });
+    ebb.ok("chaos heal");
+    ebb.ok("chaos freeze b-1/gateway");
+    eventually("the gateway to be named", || finds("the gateway of b-1 is frozen"));
+    ebb.fails(1, "diagnose nope");
 }
 
 #[test]
@@ -114,6 +187,7 @@ fn the_slow_log_has_a_write_that_waited_for_a_slow_disk_but_not_its_value() {
         ["command", "key", "waited"].map(|field| text(&slowest[field])),
         ["SET", "card", "replication"]
     );
+    assert_eq!([ebb.list("slowlog db --since 1h").len(), ebb.list("slowlog db --since 1ms").len()], [1, 0]);
     assert!(!(ebb.ok("slowlog db") + &slowest.to_string()).contains("top-secret"));
 
     let Value::Array(entries) = call(&mut connection, "SLOWLOG GET -1") else { panic!("it is a list") };

@@ -36,28 +36,23 @@ fn succeeds(command: &mut Command) -> String {
     outcome.exited(0, &format!("{command:?}")).stdout
 }
 
+/// It fails on any error in the page.
+fn browser(arguments: &[&str]) -> String {
+    succeeds(
+        Command::new("node").arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/browser.js")).args(arguments),
+    )
+}
+
 /// What the page shows once its script has run.
 fn browse(url: &str) -> String {
-    let profile = tempfile::tempdir().unwrap();
-    let mut chromium = Command::new("chromium");
-    chromium
-        .args([
-            "--headless",
-            "--disable-gpu",
-            "--no-first-run",
-            "--disable-background-networking",
-            "--disable-quic",
-        ])
-        .args([
-            "--disable-component-update",
-            "--disable-sync",
-            "--virtual-time-budget=2500",
-            "--dump-dom",
-            url,
-        ])
-        .arg(format!("--user-data-dir={}", profile.path().display()))
-        .args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-    succeeds(&mut chromium).split("<style>").next().unwrap().to_owned()
+    browser(&["show", url])
+}
+
+#[track_caller]
+fn browse_until(url: &str, words: &[&str]) -> String {
+    eventually(&format!("a page with {words:?}"), || {
+        Some(browse(url)).filter(|page| words.iter().all(|word| page.contains(word)))
+    })
 }
 
 #[test]
@@ -80,26 +75,63 @@ fn the_page_shows_the_fleet_and_a_cluster_with_its_leavers() {
         |style| tiles.iter().filter(|(styles, _)| !styles.contains('>') && styles.contains(style)).count();
     assert_eq!((styled("staying"), styled("excluded"), styled("coordinator")), (5, 2, 5), "{page}");
     assert!(page.contains("Can lose 2 zones") && page.contains("scale to 5 members"), "{page}");
-    assert!(page.contains(r#"<polyline class="main""#) && page.contains("p99 unknown"), "{page}");
+    assert!(page.contains(r#"<polyline class="main""#), "{page}");
+    assert!(page.contains(r#"aria-label="Data moved""#) && page.contains("2 excluded"), "{page}");
+    assert!(page.contains("1 member,") && !page.contains("1 members"), "{page}");
+    browse_until(&format!("{link}#db"), &["p99 unknown", "Idle"]);
 
     assert!(browse(&format!("{link}#nope")).contains("there is no cluster named"));
-    assert!(!browse(&format!("{link}x")).contains("fleet"));
+    let denied = browse(&format!("{link}x"));
+    assert!(denied.contains("Run `ebb ui` for a new link") && !denied.contains("fleet"), "{denied}");
 }
 
 #[test]
-fn the_page_plots_p50_and_p99_under_load() {
+fn the_page_plots_p50_and_p99_under_load_and_keeps_a_persons_place_at_any_width() {
     let ebb = Ebb::with_three_members(4);
-    let load = ebb.load("db", 1);
-    let latency = eventually("a window with requests", || {
-        let answer: serde_json::Value = serde_json::from_str(&get(&ebb, "/ui/v1/clusters/db")).unwrap();
-        Some(answer["latency"].clone()).filter(|latency| !latency.is_null())
+    let (load, link) = (ebb.load("db", 1), link(&ebb));
+    let serving = eventually("a window with requests", || {
+        Some(ebb.status("db")["serving"].clone()).filter(|serving| !serving["p50Micros"].is_null())
     });
-    assert!((1..=number(&latency["p99Micros"])).contains(&number(&latency["p50Micros"])), "{latency}");
-    let page = eventually("a page with latency", || {
-        Some(browse(&format!("{}#db", link(&ebb)))).filter(|page| !page.contains("p50 unknown"))
-    });
-    assert!(page.contains(r#"<polyline class="tail""#) && page.contains(">p99 "), "{page}");
+    assert!((1..=number(&serving["p99Micros"])).contains(&number(&serving["p50Micros"])), "{serving}");
+    let page = browse_until(&format!("{link}#db"), &[r#"<polyline class="tail""#, ">p99 "]);
+    assert!(!page.contains("p50 unknown"), "{page}");
+    for width in ["1280", "375"] {
+        browser(&["use", &link, width]);
+    }
     support::check(load);
+}
+
+#[test]
+fn the_page_gives_a_hot_keys_load_to_its_primary_and_not_to_the_host_of_its_gateway() {
+    let ebb = Ebb::with_three_members(4);
+    let url = ebb.endpoint("db");
+    let mut connection = support::log_in(ebb_check::Endpoint::parse(&url).unwrap().address, &url);
+    eventually("the primary alone to have load", || {
+        connection.call(&["INCR", "hot"]).unwrap();
+        let answer: serde_json::Value = serde_json::from_str(&get(&ebb, "/ui/v1/clusters/db")).unwrap();
+        let busy =
+            answer["members"].as_array()?.iter().filter(|it| it["requestsPerSecond"].as_f64() > Some(0.0));
+        let primary = support::shard_of(&ebb.list("shards db"), "hot")["primary"].clone();
+        (Vec::from_iter(busy.map(|it| &it["name"])) == [&primary]).then_some(())
+    });
+    browse_until(&format!("{}#db", link(&ebb)), &[r#"<tr data-key="db-1">"#]);
+}
+
+#[test]
+fn no_view_stays_green_without_gateways_or_shows_a_cluster_that_is_down_as_empty() {
+    let ebb = Ebb::with_three_members(4);
+    let link = link(&ebb);
+    ebb.ok("chaos freeze a-1/gateway b-1/gateway c-1/gateway");
+    eventually("the fleet's table to say so", || ebb.ok("status").contains("UNREACHABLE").then_some(()));
+    let fleet = browse_until(&link, &[r#"<span class="bad">Unreachable<"#, "gateway silent"]);
+    assert!(!fleet.contains(r#"<span class="good">Converged"#), "{fleet}");
+    assert_eq!(sum(&get(&ebb, "/metrics"), "ebb_cluster_flagged", "unreachable"), 1.0);
+
+    ebb.ok("chaos heal");
+    ebb.ok("chaos down a b");
+    let page = browse_until(&format!("{link}#db"), &["Database down", "on the machine of a-1, b-1"]);
+    assert!(!page.contains(" 0 B") && !page.contains("Running change"), "{page}");
+    assert!(!browse(&link).contains(">0 B<"));
 }
 
 fn address_and_key(ebb: &Ebb) -> (String, String) {
@@ -154,6 +186,16 @@ fn members_count_requests_syncs_and_copies() {
     assert!(total("sync_duration_seconds_count", "") >= 30.0);
     assert!(total("client_received_bytes_total", "") > 30_000.0);
     assert!(total("client_sent_bytes_total", "") > 20_000.0);
+    assert!(total("cache_lookups_total", "hit") >= 20.0 && total("resident_memory_bytes", "") > 3e6);
+    assert!(
+        metrics.contains("ebb_member_cpu_seconds_total{") && metrics.contains("ebb_member_compactions_owed{")
+    );
+    ebb.ok("chaos slow a --link 20ms");
+    eventually("the round trips to show it", || {
+        let between = sum(&get(&ebb, "/metrics"), "ebb_zone_round_trip_seconds", r#"zone="a",peer_zone="b""#);
+        (between >= 0.04).then_some(())
+    });
+    ebb.ok("chaos heal");
 
     ebb.ok("replace db db-1");
     ebb.wait("db");
@@ -278,6 +320,24 @@ fn metrics_pass_promtool_and_cover_every_alert() {
 fn the_alert_rules_fire_when_they_should() {
     succeeds(Command::new("promtool").args(["check", "rules", "alerts.yml"]).current_dir(RULES));
     succeeds(Command::new("promtool").args(["test", "rules", "alerts.test.yml"]).current_dir(RULES));
+}
+
+#[test]
+fn every_alert_has_an_entry_in_the_manual_and_links_to_it() {
+    let rules: serde_json::Value =
+        serde_saphyr::from_str(&fs::read_to_string(format!("{RULES}/alerts.yml")).unwrap()).unwrap();
+    let manual = fs::read_to_string(format!("{RULES}/../docs/alerts.md")).unwrap();
+    let entries = manual.split("\n### ").skip(1).map(|entry| entry.split_once("\n\n").unwrap());
+    let mut entries =
+        BTreeSet::from_iter(entries.filter(|(_, text)| !text.trim().is_empty()).map(|(name, _)| name));
+    for rule in
+        rules["groups"].as_array().unwrap().iter().flat_map(|group| group["rules"].as_array().unwrap())
+    {
+        let name = rule["alert"].as_str().unwrap();
+        assert_eq!(rule["annotations"]["runbook_url"], format!("docs/alerts.md#{}", name.to_lowercase()));
+        assert!(entries.remove(name), "docs/alerts.md has no entry for {name}");
+    }
+    assert_eq!(Vec::from_iter(entries), [""; 0], "these entries have no alert");
 }
 
 #[test]

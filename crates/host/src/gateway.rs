@@ -201,6 +201,7 @@ async fn keep_reporting(
             users,
             closed: closed.borrow().clone(),
             certificate_problem,
+            process: None,
         };
         for (name, meter) in &meters {
             report.clusters.extend(meter.read().await.map(|metrics| (name.clone(), metrics)));
@@ -209,6 +210,9 @@ async fn keep_reporting(
                     .traffic
                     .extend(meter.inquire(&Inquiry::Traffic).await.map(|it| (name.clone(), it.traffic)));
             }
+        }
+        if !report.traffic.is_empty() {
+            report.process = ebb_net::usage::with_loops_named("gateway");
         }
         let report = async {
             let Ok(inquiries) = client.report_gateway(report).await else { return };

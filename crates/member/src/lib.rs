@@ -22,6 +22,7 @@ mod note;
 mod peers;
 mod port;
 pub mod revocations;
+mod round_trips;
 mod space;
 mod start;
 mod turns;

@@ -1,18 +1,24 @@
 //! Counting, and answering whoever holds the peer key and asks. Nothing runs while nobody does.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_net::{FrameWriter, Handshake, Stream};
+use ebb_protocol::Time;
+use ebb_protocol::metrics::vitals::Vitals;
 use ebb_protocol::metrics::{Copies, Histogram, MemberMetrics, Requests};
-use ebb_protocol::store::Store;
+use ebb_protocol::store::{Store, SyncId};
 
 use crate::member::Member;
+use crate::round_trips::RoundTrips;
 
 #[derive(Default)]
 pub struct DiskMeter {
     syncs: RefCell<Histogram>,
     copies: RefCell<Copies>,
+    /// The last sync that had ended when a later one was seen to be awaited, and when that was first seen.
+    stood_at: Cell<Option<(SyncId, Time)>>,
 }
 
 impl DiskMeter {
@@ -30,9 +36,26 @@ impl DiskMeter {
     }
 }
 
-pub async fn serve(member: &Member, peer: Handshake, stream: Stream) {
+pub async fn serve(member: &Rc<Member>, peer: Handshake, stream: Stream) {
+    let mut writer = FrameWriter::new(stream, member.endpoint.gate(peer.member));
+    let (metrics, vitals) = (read(member), serde_json::json!(vitals(member)).to_string());
     // Whoever hangs up has stopped wanting them.
-    let _ = FrameWriter::new(stream, member.endpoint.gate(peer.member)).send(&read(member)).await;
+    let _ = (writer.push(&metrics), writer.send(&vitals).await);
+}
+
+fn vitals(member: &Rc<Member>) -> Vitals {
+    let round_trip_micros = RoundTrips::ask(member);
+    let (node, now) = (member.node.borrow(), member.now());
+    let synced = node.store().synced();
+    let stood_at = member.meter.stood_at.get().filter(|(sync, _)| *sync == synced).unwrap_or((synced, now));
+    member.meter.stood_at.set((node.store().pending_sync() > synced).then_some(stood_at));
+    Vitals {
+        process: ebb_net::usage::with_one_loop(),
+        store: node.store().vitals(),
+        syncing_micros: (now - stood_at.1).as_micros() as u64,
+        round_trip_micros,
+        sidelined: node.sidelined().map(|it| it.slowness),
+    }
 }
 
 fn read(member: &Member) -> MemberMetrics {

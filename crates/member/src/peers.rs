@@ -16,6 +16,7 @@ use tokio::task::spawn_local;
 use tracing::debug;
 
 use crate::member::Member;
+use crate::round_trips::RoundTrips;
 
 const REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// More than this is queued only for a peer that is cut off, and then it is dropped.
@@ -54,13 +55,20 @@ impl Link {
     }
 }
 
-/// The link that each peer is sent to on.
 #[derive(Default)]
-pub struct Peers(RefCell<BTreeMap<MemberId, Rc<Link>>>);
+pub struct Peers {
+    /// The link that each peer is sent to on.
+    links: RefCell<BTreeMap<MemberId, Rc<Link>>>,
+    pub round_trips: RoundTrips,
+}
 
 impl Peers {
+    pub fn linked(&self) -> Vec<MemberId> {
+        self.links.borrow().keys().copied().collect()
+    }
+
     pub fn send(&self, member: &Rc<Member>, to: MemberId, message: Message) {
-        let mut links = self.0.borrow_mut();
+        let mut links = self.links.borrow_mut();
         let link = match links.get(&to) {
             Some(link) => link,
             None => {
@@ -85,7 +93,7 @@ impl Peers {
 
     /// Drops the link to a process that the map has replaced: its machine may never say goodbye.
     pub fn notice(&self, peer: &Peer) {
-        let mut links = self.0.borrow_mut();
+        let mut links = self.links.borrow_mut();
         if links
             .get(&peer.id)
             .is_some_and(|link| peer.up && peer.boot.is_some() && link.boot.get() != peer.boot)
@@ -97,12 +105,12 @@ impl Peers {
 
     /// A process whose place was taken over goes on dialling for a lease, and must not get its successor's messages.
     pub fn notice_all(&self, routing: &Routing) {
-        let linked = Vec::from_iter(self.0.borrow().keys().filter_map(|id| routing.peer(*id)));
+        let linked = Vec::from_iter(self.links.borrow().keys().filter_map(|id| routing.peer(*id)));
         linked.into_iter().for_each(|peer| self.notice(peer));
     }
 
     fn remove(&self, peer: MemberId, link: &Rc<Link>) {
-        let mut links = self.0.borrow_mut();
+        let mut links = self.links.borrow_mut();
         if links.get(&peer).is_some_and(|current| Rc::ptr_eq(current, link)) {
             match link.standby.take().upgrade().filter(|standby| standby.boot == link.boot) {
                 Some(standby) => links.insert(peer, standby),
@@ -141,7 +149,7 @@ pub async fn serve(member: Rc<Member>, peer: Handshake, socket: Socket) {
     let id = peer.member;
     {
         // When both dial at once, both settle on the lower id's, so that TCP's acknowledgements ride on replies.
-        let mut links = member.peers.0.borrow_mut();
+        let mut links = member.peers.links.borrow_mut();
         let named = member.node.borrow().routing().peer(id).filter(|it| it.up).and_then(|it| it.boot);
         let keeps_own = |own: &Rc<Link>| match own.boot.get() {
             Some(boot) if boot == peer.boot => member.launch.member < id,
@@ -176,9 +184,13 @@ async fn read_messages(member: &Member, peer: &Handshake, socket: &LinkSocket) -
     loop {
         let first = frames.next().await?;
         let mut node = member.feed();
-        node.receive(peer.member, peer.boot, first);
+        let mut receive = |message: Message| match message.timing_echo() {
+            Some(sent) => member.peers.round_trips.note_echo(peer.member, sent, member.now()),
+            None => node.receive(peer.member, peer.boot, message),
+        };
+        receive(first);
         while let Some(message) = frames.buffered()? {
-            node.receive(peer.member, peer.boot, message);
+            receive(message);
         }
     }
 }

@@ -22,6 +22,7 @@ pub mod search;
 mod socket;
 mod stopwatch;
 mod unauthenticated;
+pub mod usage;
 
 pub use cuts::Gate;
 pub use endpoint::guests::{GUEST_MAGIC, GuestChannel};

@@ -9,15 +9,15 @@ use std::{
 };
 
 use ebb_api::{GatewayName, GatewayReport, OperatorMetrics};
-use ebb_net::{Channel, Endpoint, FrameReader, OPERATOR, open_file_limit};
+use ebb_net::{Channel, Endpoint, FrameReader, OPERATOR, Stream, open_file_limit};
 use ebb_protocol::{
     BootId, MemberId,
-    metrics::{GatewayMetrics, Histogram, MemberMetrics},
+    metrics::GatewayMetrics,
+    metrics::vitals::{ProcessUsage, Reading},
     traffic::ClientInfo,
 };
 use ebb_tls::Keyring;
 use futures::{StreamExt, stream};
-use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
@@ -30,30 +30,18 @@ const ASKED_AT_ONCE: usize = 64;
 const MEMBER_PATIENCE: Duration = Duration::from_secs(1);
 /// Well inside Prometheus's default timeout of 10 s.
 const CLUSTER_PATIENCE: Duration = Duration::from_secs(5);
-/// However many pages are open, latency is worked out only this often, and less often for a large cluster.
-const SHORTEST_WINDOW: Duration = Duration::from_millis(900);
-const WINDOW_PER_MEMBER: Duration = Duration::from_millis(3);
-/// Anything older says nothing about now.
-const LONGEST_WINDOW: Duration = Duration::from_secs(15);
 
 /// A gateway that has been silent for this long has missed several reports.
 const GATEWAY_SILENCE: Duration = Duration::from_secs(10);
 const MOST_GATEWAYS: usize = 100_000;
 
 /// Of the members that answered.
-pub type Answers = BTreeMap<MemberId, (BootId, MemberMetrics)>;
+pub type Answers<T = Reading> = BTreeMap<MemberId, Answer<T>>;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Latency {
-    p50_micros: u64,
-    p99_micros: u64,
-}
-
-struct Window {
-    ended: Instant,
-    answers: Arc<Answers>,
-    latency: Option<Latency>,
+pub struct Answer<T> {
+    pub boot: BootId,
+    pub at: Instant,
+    pub value: T,
 }
 
 pub struct Collector {
@@ -61,7 +49,6 @@ pub struct Collector {
     feed: Arc<Feed>,
     /// One for each connection to a member, over all clusters and callers.
     descriptors: Semaphore,
-    windows: Mutex<BTreeMap<String, Window>>,
     operator: Mutex<Option<(Instant, OperatorMetrics)>>,
     gateways: Mutex<BTreeMap<GatewayName, (Instant, GatewayReport)>>,
     started: Instant,
@@ -70,31 +57,34 @@ pub struct Collector {
 impl Collector {
     pub fn new(feed: Arc<Feed>, keyring: Keyring) -> Self {
         let descriptors = Semaphore::new((open_file_limit() / 8).min(Semaphore::MAX_PERMITS));
-        let (windows, operator, gateways) = Default::default();
-        Collector { feed, keyring, descriptors, windows, operator, gateways, started: Instant::now() }
+        let (operator, gateways) = Default::default();
+        Collector { feed, keyring, descriptors, operator, gateways, started: Instant::now() }
     }
 
     pub async fn members(&self, cluster: &str) -> Answers {
-        self.ask_members(cluster, Channel::Metrics).await
+        self.ask_members(cluster, Channel::Metrics, ebb_net::usage::receive_reading).await
     }
 
     /// Those at members' own ports.
     pub async fn clients_of_members(&self, cluster: &str) -> Vec<ClientInfo> {
-        let answers = self.ask_members::<String>(cluster, Channel::Clients).await.into_values();
-        answers.flat_map(|(_, json)| serde_json::from_str::<Vec<_>>(&json).unwrap_or_default()).collect()
+        let listed = |stream| async { FrameReader::new(stream).next::<String>().await.ok() };
+        let answers = self.ask_members(cluster, Channel::Clients, listed).await.into_values();
+        answers.flat_map(|it| serde_json::from_str::<Vec<_>>(&it.value).unwrap_or_default()).collect()
     }
 
-    async fn ask_members<T: DeserializeOwned>(
+    async fn ask_members<T, Read: Future<Output = Option<T>>>(
         &self,
         cluster: &str,
         channel: Channel,
-    ) -> BTreeMap<MemberId, (BootId, T)> {
+        read: fn(Stream) -> Read,
+    ) -> Answers<T> {
         let Some((endpoint, running)) = self.running_members(cluster) else { return BTreeMap::new() };
         let ask = |(member, address)| {
             let endpoint = endpoint.clone();
             let exchange = async move {
                 let (peer, stream) = endpoint.dial(member, address, channel).await.ok()?;
-                Some((member, (peer.boot, FrameReader::new(stream).next().await.ok()?)))
+                let value = read(stream).await?;
+                Some((member, Answer { boot: peer.boot, at: Instant::now(), value }))
             };
             async move {
                 let _descriptor = self.descriptors.acquire().await;
@@ -122,22 +112,6 @@ impl Collector {
             Endpoint::new(id, OPERATOR, BootId(rand::random()), &secret.peer_key, &self.keyring),
             running.collect(),
         ))
-    }
-
-    /// Of all the requests that members answered since the last call. `None` at first, and without requests.
-    pub async fn latency(&self, cluster: &str) -> Option<Latency> {
-        let earlier = {
-            let mut windows = lock(&self.windows);
-            windows.retain(|_, window| window.ended.elapsed() < LONGEST_WINDOW);
-            match windows.get(cluster) {
-                Some(window) if window.is_current() => return window.latency,
-                window => window.map(|window| window.answers.clone()),
-            }
-        };
-        let answers = Arc::new(self.members(cluster).await);
-        let latency = earlier.and_then(|earlier| latency_between(&earlier, &answers));
-        lock(&self.windows).insert(cluster.into(), Window { ended: Instant::now(), answers, latency });
-        latency
     }
 
     /// An operator that has lost the lease is not listened to.
@@ -207,6 +181,18 @@ impl Collector {
         }))
     }
 
+    /// False while it is too early to tell.
+    pub fn is_silent(&self, gateway: &GatewayName) -> bool {
+        !self.is_new()
+            && lock(&self.gateways).get(gateway).is_none_or(|(at, _)| at.elapsed() >= GATEWAY_SILENCE)
+    }
+
+    pub fn gateway_processes(&self) -> Vec<(GatewayName, ProcessUsage)> {
+        let gateways = lock(&self.gateways);
+        let heard = gateways.iter().filter(|(_, (at, _))| at.elapsed() < GATEWAY_SILENCE);
+        heard.filter_map(|(name, (_, it))| Some((name.clone(), it.process.clone()?))).collect()
+    }
+
     /// `None` while it is too early to tell.
     pub fn endpoint_is_up(&self, address: std::net::SocketAddr) -> Option<bool> {
         let heard_at = lock(&self.gateways).get(&GatewayName::Endpoint(address.ip())).map(|(at, _)| *at);
@@ -225,51 +211,6 @@ impl Collector {
     }
 }
 
-impl Window {
-    fn is_current(&self) -> bool {
-        self.ended.elapsed() < SHORTEST_WINDOW.max(WINDOW_PER_MEMBER * self.answers.len() as u32)
-    }
-}
-
-fn latency_between(earlier: &Answers, later: &Answers) -> Option<Latency> {
-    let (mut between, fresh) = (Histogram::default(), MemberMetrics::default());
-    for (member, (boot, now)) in later {
-        // Without an earlier answer, there is no telling how old its counts are.
-        let Some((earlier_boot, then)) = earlier.get(member) else { continue };
-        let then = if earlier_boot == boot { then } else { &fresh };
-        between.add_growth(&then.requests.reads, &now.requests.reads);
-        between.add_growth(&then.requests.writes, &now.requests.writes);
-    }
-    Some(Latency { p50_micros: between.quantile_micros(0.5)?, p99_micros: between.quantile_micros(0.99)? })
-}
-
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a panic ends the process")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// `writes` are how many took how long.
-    fn answer(member: u32, boot: u64, writes: &[(usize, u64)]) -> (MemberId, (BootId, MemberMetrics)) {
-        let mut metrics = MemberMetrics::default();
-        for micros in writes.iter().flat_map(|&(count, micros)| std::iter::repeat_n(micros, count)) {
-            metrics.requests.writes.record(Duration::from_micros(micros));
-        }
-        (MemberId(member), (BootId(boot), metrics))
-    }
-
-    #[test]
-    fn latency_counts_a_restarted_member_afresh_and_a_newcomer_not_yet() {
-        let earlier = [answer(1, 1, &[(500, 9_000_000)]), answer(2, 1, &[(500, 60_000)])].into();
-        let later = [
-            answer(1, 1, &[(500, 9_000_000), (98, 1_000)]),
-            answer(2, 2, &[(2, 60_000)]),
-            answer(3, 1, &[(500, 9_000_000)]),
-        ];
-        let Latency { p50_micros, p99_micros } = latency_between(&earlier, &later.into()).unwrap();
-        assert!((896..=1_024).contains(&p50_micros) && (57_344..=65_536).contains(&p99_micros));
-        assert_eq!(latency_between(&earlier, &earlier), None);
-    }
 }

@@ -28,7 +28,7 @@ use crate::{
     lookup::{self, in_member_order, is_attended},
     observer::{Haste, Observer},
     relay::Relay,
-    traffic::{History, Inquiries},
+    traffic::{Examinations, History, Inquiries},
     watchdog::OperatorProgress,
     writer::Writer,
 };
@@ -56,6 +56,7 @@ pub struct Service {
     pub observer: Arc<Observer>,
     pub collector: Collector,
     pub history: History,
+    pub examinations: Examinations,
     pub exports: crate::exports::Exports,
     pub inquiries: Inquiries,
     pub operator: OperatorProgress,
@@ -74,6 +75,7 @@ impl Service {
             issuer,
             feed,
             history: History::default(),
+            examinations: Examinations::default(),
             exports: Default::default(),
             inquiries: Inquiries::default(),
             relay: Relay::default(),
@@ -403,7 +405,7 @@ impl Service {
             format!("the endpoint on {ip} takes no clients: its host is in maintenance, or its port is taken")
         }));
         status.warnings.extend(self.overload_warning(name));
-        Ok(Status { version, ..status })
+        Ok(Status { version, serving: self.serving(&snapshot, &status), ..status })
     }
 
     /// For the page's history, whether or not anyone is looking.

@@ -17,7 +17,11 @@ const MOST_CAUSES: usize = 4;
 
 /// The part of an event's message that says what holds. What follows its colon says why.
 fn headline(status: &Status) -> String {
-    let word = |value: serde_json::Value| value.as_str().unwrap_or_default().to_owned();
+    let word = |value: serde_json::Value| {
+        let spaced =
+            |letter: char| letter.is_uppercase().then_some(' ').into_iter().chain(letter.to_lowercase());
+        String::from_iter(value.as_str().unwrap_or_default().chars().flat_map(spaced))
+    };
     let (name, state, safety) = (&status.name, word(json!(status.state)), word(json!(safety(status))));
     match status.members.iter().filter(|member| member.sidelined).count() {
         0 => format!("{name} is {state}, and its safety is {safety}"),

@@ -1,5 +1,7 @@
 //! What a member has counted since its process started. It is for showing, never for deciding.
 
+pub mod vitals;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 

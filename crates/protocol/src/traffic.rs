@@ -18,12 +18,23 @@ pub struct Traffic {
     pub overloaded_by_writes: BTreeSet<MemberId>,
 }
 
+impl Traffic {
+    /// Of all commands together.
+    pub fn times(&self) -> Histogram {
+        let mut all = Histogram::default();
+        self.commands.values().for_each(|times| all.add_growth(&Histogram::default(), times));
+        all
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grouping {
     Member,
     Shard,
     Key,
     Client,
+    /// From format 3. A key without a hash tag counts as one. Each name begins with the primary's number and a space.
+    Tag,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +56,9 @@ pub struct Findings {
     pub top: BTreeMap<String, u64>,
     /// Since the first of those.
     pub top_span: Duration,
+    /// The requests of the groups that were too small to be listed.
+    #[serde(default)]
+    pub top_rest: u64,
     pub clients: Vec<ClientInfo>,
     pub slowlog: Vec<SlowRequest>,
 }
@@ -110,8 +124,14 @@ impl Findings {
         self.traffic.overloaded_by_writes.extend(other.traffic.overloaded_by_writes);
         other.top.into_iter().for_each(|(name, count)| *self.top.entry(name).or_default() += count);
         self.top_span = self.top_span.max(other.top_span);
+        self.top_rest += other.top_rest;
         self.clients.extend(other.clients);
         self.slowlog.extend(other.slowlog);
+    }
+
+    /// Of all groups, listed or not.
+    pub fn top_total(&self) -> u64 {
+        self.top.values().sum::<u64>() + self.top_rest
     }
 
     /// The busiest first.

@@ -33,6 +33,16 @@ impl Message {
         Self { shard: ShardId(0), depth: 0, epoch: 0, body: Body::Clocks(message) }
     }
 
+    /// A ping that the process sends, to time a link. Any node echoes it, and none heeds the echo, since it names no boot.
+    pub fn timing_ping(at: Time) -> Self {
+        Self::about_no_shard(Body::Ping(Ping { boot: BootId(0), at }))
+    }
+
+    /// When the ping was sent, if this answers a [`Self::timing_ping`].
+    pub fn timing_echo(&self) -> Option<Time> {
+        if let Body::Echo(Ping { boot: BootId(0), at }) = self.body { Some(at) } else { None }
+    }
+
     /// About how much memory it holds.
     pub fn bytes(&self) -> usize {
         let carried = match &self.body {

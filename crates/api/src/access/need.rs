@@ -342,10 +342,12 @@ impl Query {
             Query::Log { pod, .. } => Need::new(View, "logs").on_members(std::slice::from_ref(pod)),
             Query::Users { cluster } => Need::new(View, "user list").on(cluster),
             Query::Clients { cluster } => Need::new(View, "clients").on(cluster),
-            // Keys are data, so a viewer gets this without them.
-            Query::Slowlog { cluster } => Need::new(View, "slowlog").on(cluster),
+            // Keys are data, so a viewer gets these without them.
+            Query::Slowlog { cluster, .. } => Need::new(View, "slowlog").on(cluster),
+            Query::Diagnose { cluster, .. } => Need::new(View, "diagnose").on(cluster),
             Query::Top { cluster, by } => {
-                Need::new(if *by == Grouping::Key { Operate } else { View }, "top").on(cluster)
+                Need::new(if matches!(by, Grouping::Key | Grouping::Tag) { Operate } else { View }, "top")
+                    .on(cluster)
             }
             Query::KillClient { cluster, id } => {
                 Need::new(Operate, "clients --kill").on(cluster).of(id).audited()

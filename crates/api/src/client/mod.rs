@@ -433,8 +433,12 @@ impl Client {
         self.query(Query::KillClient { cluster: cluster.into(), id: id.into() }).await
     }
 
-    pub async fn slowlog(&self, cluster: &str) -> Result<Gathered<SlowRow>> {
-        self.query(Query::Slowlog { cluster: cluster.into() }).await
+    pub async fn slowlog(&self, cluster: &str, since: Option<Duration>) -> Result<Gathered<SlowRow>> {
+        self.query(Query::Slowlog { cluster: cluster.into(), since }).await
+    }
+
+    pub async fn diagnose(&self, cluster: &str, names_tags: bool) -> Result<crate::Diagnosis> {
+        self.query(Query::Diagnose { cluster: cluster.into(), names_tags }).await
     }
 }
 

@@ -1,10 +1,10 @@
-//! Status answers three questions, in this order: is my data safe, how long will this take, and what is it
-//! waiting for?
+//! Status answers four questions, in this order: is my data safe, how do clients fare, how long will this take,
+//! and what is it waiting for?
 
 use ebb_api::{Blocker, Drain, MemberStatus, RolloutRow, Safety, Stage, State, Status};
 
-use super::units::{bar, bytes, count, estimate, or_dash, seconds, some_of, time, yes_no};
-use super::{Facts, indent, rollout, table};
+use super::units::{bar, bytes, count, estimate, micros, or_dash, percent, seconds, some_of, time, yes_no};
+use super::{Facts, diagnosis, indent, rollout, table};
 
 /// A larger cluster lists only the members that are down or leaving, and no more than this many.
 const MEMBERS_LISTED: usize = 20;
@@ -34,11 +34,19 @@ fn clusters(fleet: &[Status]) -> String {
                 status.rollout.as_ref().filter(|_| status.is_queued())?.rollout.name
             ))
         };
+        let serving = &status.serving;
         let known = |text: String| or_dash(status.database_up.then_some(text));
         [
             status.name.clone(),
             state(status).into(),
             safety(status).into(),
+            diagnosis::verdict(serving),
+            or_dash(serving.requests_per_second.map(|rate| format!("{rate:.0}"))),
+            or_dash(serving.p99_micros.map(micros)),
+            or_dash(
+                serving.requests_per_second.map(|_| format!("{:.0}", serving.all_errors_per_second().ceil())),
+            ),
+            or_dash(serving.fullness.map(percent)),
             members_up(status),
             status.desired_members.to_string(),
             known(format!("{}/{}", status.shards.fully_replicated, status.shards.total)),
@@ -47,11 +55,29 @@ fn clusters(fleet: &[Status]) -> String {
             or_dash(status.foremost_wait().cloned().or_else(turn)),
         ]
     });
-    table(["NAME", "STATE", "DATA", "UP", "WANTED", "FULL SHARDS", "TO MOVE", "ETA", "WAITING ON"], rows)
+    table(
+        [
+            "NAME",
+            "STATE",
+            "DATA",
+            "CLIENTS",
+            "REQUESTS/S",
+            "P99",
+            "ERRORS/S",
+            "FULLEST",
+            "UP",
+            "WANTED",
+            "FULL SHARDS",
+            "TO MOVE",
+            "ETA",
+            "WAITING ON",
+        ],
+        rows,
+    )
 }
 
 pub fn cluster(status: &Status, every_member: bool) -> String {
-    let mut facts = three_answers(status);
+    let mut facts = answers(status);
     facts.add("Coordinators", coordinators(status));
     if status.database_up {
         let stored = status.members.iter().map(|member| member.bytes).sum();
@@ -59,10 +85,6 @@ pub fn cluster(status: &Status, every_member: bool) -> String {
             "Space",
             format!("{} stored with replicas, {} free", bytes(stored), bytes(status.free_bytes)),
         );
-        let (requests, micros) = (status.load.requests_per_second, status.load.mean_request_micros);
-        if requests > 0 {
-            facts.add("Load", format!("{requests} requests/s, {} on average", seconds(micros as f64 / 1e6)));
-        }
     }
     facts.add("Observed", time(status.observed_at));
     format!("{}{}\n{}{}", title(status), facts.indented(), zones(status), members(status, every_member))
@@ -70,7 +92,7 @@ pub fn cluster(status: &Status, every_member: bool) -> String {
 
 /// What `wait` redraws on a terminal.
 pub fn progress(status: &Status) -> String {
-    format!("{}{}\n{}", title(status), three_answers(status).indented(), zones(status))
+    format!("{}{}\n{}", title(status), answers(status).indented(), zones(status))
 }
 
 /// What `wait` prints now and then in a pipe.
@@ -95,7 +117,7 @@ pub fn converged(status: &Status, waited: &str) -> String {
     format!("{} converged after {waited}: {members}, {shards} with 3 copies in 3 zones\n", status.name)
 }
 
-fn title(status: &Status) -> String {
+pub(super) fn title(status: &Status) -> String {
     format!("{}: {} (generation {})\n", status.name, state(status), status.generation)
 }
 
@@ -126,9 +148,11 @@ fn safety(status: &Status) -> &'static str {
     }
 }
 
-fn three_answers(status: &Status) -> Facts {
+fn answers(status: &Status) -> Facts {
     let mut facts = Facts::default();
     facts.add_all("Data", data(status));
+    let advice = (!status.serving.flags.is_empty()).then(|| format!("try: ebb diagnose {}", status.name));
+    facts.add_all("Clients", diagnosis::serving(&status.serving).into_iter().chain(advice));
     if let Some(rollback) = &status.rollback {
         facts.add("Rollback", format!("generation {} failed: {}", rollback.from_generation, rollback.reason));
     }

@@ -3,13 +3,15 @@
 use ebb_api::{ClientRow, SlowRow, TopRow};
 
 use super::table;
-use super::units::{bytes, or_dash, seconds, time, yes_no};
+use super::units::{bytes, or_dash, percent, seconds, time, yes_no};
 
 pub fn top(rows: &[TopRow]) -> String {
-    table(
-        ["NAME", "REQUESTS/S"],
-        rows.iter().map(|row| [row.name.clone(), format!("{:.1}", row.requests_per_second)]),
-    )
+    let cells = |row: &TopRow| {
+        let member = row.member.clone().unwrap_or_default();
+        [row.name.clone(), format!("{:.1}", row.requests_per_second), percent(row.share), member]
+    };
+    let member = if rows.iter().any(|row| row.member.is_some()) { "MEMBER" } else { "" };
+    table(["NAME", "REQUESTS/S", "SHARE", member], rows.iter().map(cells))
 }
 
 pub fn clients(rows: &[ClientRow]) -> String {

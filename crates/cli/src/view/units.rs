@@ -4,22 +4,11 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use ebb_api::words::list;
-pub use ebb_api::words::{bytes, count};
+pub use ebb_api::words::{bytes, count, micros, percent, seconds};
 use jiff::Timestamp;
 
 pub fn duration(duration: Duration) -> String {
     seconds(duration.as_secs_f64())
-}
-
-pub fn seconds(seconds: f64) -> String {
-    let whole = seconds.round() as u64;
-    match seconds {
-        ..0.01 => format!("{:.2} ms", seconds * 1e3),
-        ..1.0 => format!("{:.0} ms", seconds * 1e3),
-        ..60.0 => format!("{seconds:.1} s"),
-        ..3600.0 => format!("{} min {} s", whole / 60, whole % 60),
-        _ => format!("{} h {} min", whole / 3600, whole / 60 % 60),
-    }
 }
 
 pub fn estimate(time: f64) -> String {

@@ -10,7 +10,7 @@ use super::contacts::Contacts;
 use super::loops::{LoopId, Loops};
 use crate::forward::Tag;
 
-/// Of one gateway's keys or clients.
+/// Of one gateway's keys, tags or clients.
 const MOST_SAMPLED_GROUPS: usize = 1000;
 
 /// A client that awaits a reply. Its key may pass to another meanwhile, but not its number.
@@ -26,8 +26,10 @@ pub async fn inquire(loops: &Loops, inquiry: &Inquiry) -> Option<Findings> {
     let mut findings = Findings::default();
     let parts = loops.ask(loops.ever_used(), |asker| Event::Inquiry(inquiry.clone(), asker)).await?;
     parts.into_iter().for_each(|part| findings.add(part));
-    if matches!(inquiry, Inquiry::Top(Grouping::Key | Grouping::Client)) {
+    if matches!(inquiry, Inquiry::Top(Grouping::Key | Grouping::Client | Grouping::Tag)) {
+        let total = findings.top_total();
         findings.top = findings.busiest(MOST_SAMPLED_GROUPS).into_iter().collect();
+        findings.top_rest = total - findings.top_total();
     }
     Some(findings)
 }

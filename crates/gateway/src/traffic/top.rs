@@ -13,6 +13,9 @@ const SAMPLES_PER_HALVING: usize = 128;
 
 pub struct Sample {
     pub key: Option<String>,
+    /// With its braces. It may lie beyond the part of a long key that is kept.
+    pub tag: Option<String>,
+    pub slot: u16,
     pub client: String,
 }
 
@@ -97,7 +100,7 @@ mod tests {
             let key = if request % 8 == 0 { 0 } else { request };
             top.note(Some(ShardId((request % 3) as u16)), Time::from_micros(10 * request), || {
                 samples += 1;
-                Sample { key: Some(key.to_string()), client: String::new() }
+                Sample { key: Some(key.to_string()), tag: None, slot: 0, client: String::new() }
             });
         }
         let hot = top.count_samples(|sample| sample.key.clone())["0"];

@@ -31,6 +31,7 @@ impl Access<'_> {
             users: [(cluster, report.users)].into(),
             closed: Default::default(),
             certificate_problem: report.certificate_problem,
+            process: None,
         });
         Ok((LocalGatewayAnswer { permit, now: service.feed.now(), inquiries }, report))
     }

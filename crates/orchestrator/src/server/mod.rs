@@ -19,7 +19,7 @@ mod viewer;
 use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use ebb_api::{ControllerPlace, Home};
 use gate::Routes;
 use tokio::sync::Semaphore;
@@ -67,6 +67,7 @@ impl Port {
             routes.map(|it| it.route_layer(from_fn_with_state(front.clone(), leader::lead_or_relay)))
         };
         let viewer = viewer::limited(relayed(viewer::routes())).guarded(&front, replies::failure);
+        let viewer = viewer.layer(from_fn(viewer::explain_denial));
         let rpc = rpc::routes()
             .merge(identity::routes())
             .merge(programs::leaders_routes())

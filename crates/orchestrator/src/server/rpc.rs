@@ -218,8 +218,11 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::Top { cluster, by } => json(service.top(&cluster, by).await?),
         Query::Clients { cluster } => json(service.clients(&cluster).await?),
         Query::KillClient { cluster, id } => json(service.kill_client(&cluster, &id).await?),
-        Query::Slowlog { cluster } => {
-            let mut slowlog = service.slowlog(&cluster).await?;
+        Query::Diagnose { cluster, names_tags } => {
+            json(service.diagnose(&cluster, names_tags && app.grant.has(&Right::Operate)).await?)
+        }
+        Query::Slowlog { cluster, since } => {
+            let mut slowlog = service.slowlog(&cluster, since).await?;
             if !app.grant.has(&Right::Operate) {
                 slowlog.rows.iter_mut().for_each(|row| row.key = None);
             }

@@ -1,6 +1,7 @@
 //! The read-only paths: the web page, its data, and metrics.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::{
     Extension, Json,
@@ -49,6 +50,18 @@ pub fn routes() -> Routes {
         .route("/metrics", |_| Need::new(Right::Page, "metrics"), get(scrape))
 }
 
+/// A person may have followed a link with an old key, and a browser would show them raw JSON.
+pub async fn explain_denial(request: Request, next: Next) -> Response {
+    let is_page = request.uri().path() == "/";
+    let response = next.run(request).await;
+    match response.status() {
+        status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) if is_page => {
+            (status, "This link's key is wrong, or has ended. Run `ebb ui` for a new link.\n").into_response()
+        }
+        _ => response,
+    }
+}
+
 /// Bounds what a viewer can cost a controller, whether that answers or relays.
 pub fn limited(routes: Routes) -> Routes {
     let turns = Arc::new(Semaphore::new(MOST_AT_ONCE));
@@ -70,40 +83,37 @@ async fn take_turn(State(turns): State<Arc<Semaphore>>, request: Request, next: 
 async fn fleet(Extension(app): Extension<App>) -> Response {
     let (mut clusters, hosts) = tokio::join!(app.fleet(), app.service.hosts());
     clusters.iter_mut().for_each(|status| status.members.clear());
-    let loads = Vec::from_iter(clusters.iter().flat_map(|status| loads(&app, &status.name)));
-    Json(json!({"clusters": clusters, "hosts": hosts, "loads": loads, "rollouts": app.rollouts()}))
-        .into_response()
+    let gateways = Vec::from_iter(clusters.iter().flat_map(|status| app.service.history.loads(&status.name)));
+    let (rollouts, now) = (app.rollouts(), app.service.feed.now());
+    Json(
+        json!({"clusters": clusters, "hosts": hosts, "gateways": gateways, "rollouts": rollouts, "now": now}),
+    )
+    .into_response()
 }
 
-async fn cluster(Extension(app): Extension<App>, Path(name): Path<String>) -> Response {
-    let events = app.service.events(Some(&name), 0).unwrap_or_default();
-    let newest: Vec<_> = events.iter().rev().take(EVENTS_SHOWN).collect();
-    let (status, latency) = tokio::join!(app.service.status(&name), app.service.collector.latency(&name));
-    status
-        .iter()
-        .filter(|it| it.database_up)
-        .for_each(|it| app.service.history.note_bytes_left(&name, it.drain.bytes_left));
-    let (history, loads) = (app.service.history.points(&name), loads(&app, &name));
-    let answer = |status| {
-        Json(json!({"status": status, "latency": latency, "events": newest, "history": history, "loads": loads})).into_response()
+async fn cluster(Extension(App { service, .. }): Extension<App>, Path(name): Path<String>) -> Response {
+    let status = match service.prompt_status(&name).await {
+        Ok(status) => status,
+        Err(error) => return failure(error),
     };
-    status.map_or_else(failure, answer)
-}
-
-fn loads(app: &App, cluster: &str) -> Vec<serde_json::Value> {
-    let loads = app.service.history.loads(cluster).into_iter();
-    Vec::from_iter(loads.map(|(gateway, load)| {
-        json!({
-            "cluster": cluster,
-            "host": gateway.to_string(),
-            "clients": load.metrics.connections,
-            "requestsPerSecond": load.requests_per_second,
-            "refusedPerSecond": load.refused_per_second,
-        })
+    if status.database_up {
+        service.history.note_bytes_left(&name, status.drain.bytes_left);
+    }
+    let (events, diagnosis) =
+        (service.events(Some(&name), 0).unwrap_or_default(), service.last_diagnosis(&name));
+    Json(json!({
+        "status": status,
+        "findings": diagnosis.as_ref().map(|it| &it.findings),
+        "members": diagnosis.as_ref().map_or(&[][..], |it| &it.symptoms.members),
+        "gateways": service.history.loads(&name),
+        "history": service.history.points(&name, Instant::now()),
+        "events": Vec::from_iter(events.iter().rev().take(EVENTS_SHOWN)),
+        "now": service.feed.now(),
     }))
+    .into_response()
 }
 
 async fn scrape(Extension(app): Extension<App>) -> Response {
     let text = metrics::scrape(&app.service, &app.controller.standing().rows).await;
-    ([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response()
+    ([(header::CONTENT_TYPE, ebb_monitor::CONTENT_TYPE)], text).into_response()
 }

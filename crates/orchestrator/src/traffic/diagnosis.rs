@@ -1,9 +1,12 @@
 //! `ebb top`, `ebb clients` and `ebb slowlog`: asks a cluster's gateways, and joins their answers.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ebb_api::{ClientRow, Error, GatewayName, Gathered, Result, SlowRow, TopRow, member_name};
 use ebb_protocol::MemberId;
+use ebb_protocol::format::{Feature, Features};
 use ebb_protocol::metrics::RequestTimes;
 use ebb_protocol::traffic::{Findings, Grouping, Inquiry, SlowRequest};
 use futures::future::join_all;
@@ -40,15 +43,24 @@ impl Service {
     }
 
     pub async fn top(&self, cluster: &str, by: Grouping) -> Result<Gathered<TopRow>> {
+        if by == Grouping::Tag && !Features::of_process().has(Feature::TopByTag) {
+            return Err(Error::refused(
+                "gateways of the release before count no hash tags; run `ebb upgrade --finalize` first",
+            ));
+        }
         let Gathered { rows, silent } = self.gather(cluster, Inquiry::Top(by), |_| true).await?;
         let mut all = Findings::default();
         rows.into_iter().for_each(|(_, findings)| all.add(findings));
+        let primaries = if by == Grouping::Tag { take_primaries(&mut all) } else { BTreeMap::new() };
+        let total = all.top_total() as f64;
         let row = |(name, count): (String, u64)| TopRow {
+            member: primaries.get(&name).map(|member| member_name(cluster, *member)),
             name: match name.parse() {
                 Ok(member) if by == Grouping::Member => member_name(cluster, MemberId(member)),
                 _ => name,
             },
             requests_per_second: (100.0 * count as f64 / all.top_span.as_secs_f64().max(1.0)).round() / 100.0,
+            share: count as f64 / total.max(1.0),
         };
         Ok(Gathered { rows: all.busiest(MOST_ROWS).into_iter().map(row).collect(), silent })
     }
@@ -71,16 +83,29 @@ impl Service {
         }
     }
 
-    pub async fn slowlog(&self, cluster: &str) -> Result<Gathered<SlowRow>> {
+    pub async fn slowlog(&self, cluster: &str, since: Option<Duration>) -> Result<Gathered<SlowRow>> {
         let Gathered { rows: answers, silent } = self.gather(cluster, Inquiry::Slowlog, |_| true).await?;
         let mut rows = Vec::new();
         for (gateway, findings) in answers {
             rows.extend(findings.slowlog.into_iter().map(|request| slow_row(cluster, &gateway, request)));
         }
+        let start = since.and_then(|it| self.feed.now().checked_sub(it).ok());
+        rows.retain(|row| Some(row.at) >= start);
         rows.sort_by_key(|row| Reverse(row.micros));
         rows.truncate(MOST_ROWS);
         Ok(Gathered { rows, silent })
     }
+}
+
+/// Leaves only the tags as the groups' names. While a shard moves, gateways may name different primaries for one.
+fn take_primaries(findings: &mut Findings) -> BTreeMap<String, MemberId> {
+    let mut primaries = BTreeMap::new();
+    for (name, count) in std::mem::take(&mut findings.top) {
+        let (primary, tag) = name.split_once(' ').unwrap_or(("", &name));
+        primaries.extend(primary.parse().map(|id| (tag.to_owned(), MemberId(id))));
+        *findings.top.entry(tag.into()).or_default() += count;
+    }
+    primaries
 }
 
 /// It has no space, so that an id needs no quoting.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use ebb_protocol::ShardId;
+use ebb_protocol::metrics::vitals::StoreVitals;
 use ebb_protocol::sharding::Sharding;
 
 use super::DiskStore;
@@ -73,6 +74,16 @@ impl DiskStore {
                 self.jobs.call_off_merges();
             }
             self.look_again_soon();
+        }
+    }
+
+    pub fn vitals(&self) -> StoreVitals {
+        StoreVitals {
+            cache_hits: self.reads.cache_hits,
+            cache_misses: self.reads.cache_misses,
+            compactions_owed: self.summaries.merges.iter().map(|queue| queue.len() as u64).sum(),
+            garbage_bytes: self.summaries.space.garbage,
+            throttle_micros: self.throttle().as_micros() as u64,
         }
     }
 

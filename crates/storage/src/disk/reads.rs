@@ -53,6 +53,9 @@ pub struct Reads {
     /// How many were left when the dropped ones were last cleared out.
     held: usize,
     pub pending: Vec<PendingRead>,
+    /// Of lookups of one key.
+    pub cache_hits: u64,
+    pub cache_misses: u64,
 }
 
 impl Reads {
@@ -63,6 +66,8 @@ impl Reads {
             filed: HashMap::new(),
             held: 0,
             pending: Vec::new(),
+            cache_hits: 0,
+            cache_misses: 0,
         }
     }
 
@@ -91,6 +96,8 @@ impl Reads {
             self.held = self.filed.len() + 16;
             self.filed.shrink_to(4 * self.held);
         }
+        self.cache_misses +=
+            u64::from(matches!(key.2, Question::Value(_) | Question::Metadata(_) | Question::Part(..)));
         let read = self.readers.prepare(work);
         self.filed.insert(key, Arc::downgrade(&read));
         self.pending.push(read);
@@ -194,13 +201,17 @@ impl DiskStore {
     ) -> Result<Option<T>, ReadError> {
         self.read(shard, |tree, reads| {
             if let Some(value) = tree.memtables.iter().find_map(|memtable| memtable.get(rank, key)) {
+                reads.cache_hits += 1;
                 return Ok(Ok(value.map(part)));
             }
             let (wanted, mut tables) = (TableKey::new(rank, key), tree.tables_for(rank));
             while let Some(table) = tables.next() {
                 match table.get_cached(&wanted) {
                     Some(None) => continue,
-                    Some(Some(value)) => return Ok(Ok(value.map(part))),
+                    Some(Some(value)) => {
+                        reads.cache_hits += 1;
+                        return Ok(Ok(value.map(part)));
+                    }
                     None => {}
                 }
                 let rest = Vec::from_iter([table].into_iter().chain(tables).cloned());
@@ -211,6 +222,7 @@ impl DiskStore {
                     (value, bytes)
                 });
             }
+            reads.cache_hits += 1;
             Ok(Ok(None))
         })
     }

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use ebb_protocol::metrics::RequestTimes;
 use ebb_protocol::operation::Operation;
+use ebb_protocol::slots::hash_tag;
 use ebb_protocol::traffic::{
     ClientInfo, Findings, Grouping, Inquiry, Placement, SlowRequest, Traffic, escaped, shown_name,
 };
@@ -58,6 +59,10 @@ impl EventLoop {
                     }
                     Grouping::Shard => recorder.top.count_shards(|shard| Some(shard.0.to_string())),
                     Grouping::Key => recorder.top.count_samples(|sample| sample.key.clone()),
+                    Grouping::Tag => recorder.top.count_samples(|sample| {
+                        let primary = map.primary(sample.slot).map_or("-".into(), |it| it.0.to_string());
+                        Some(format!("{primary} {}", sample.tag.as_ref().or(sample.key.as_ref())?))
+                    }),
                     Grouping::Client => recorder.top.count_samples(|sample| Some(sample.client.clone())),
                 }
             }
@@ -124,9 +129,12 @@ pub(super) fn record(
     let address = || {
         client.connection.socket.peer_addr().map_or_else(|_| client.source.to_string(), |it| it.to_string())
     };
-    recorder
-        .top
-        .note(map.sharding().shard_of(request.slot()), now, || Sample { key: key(), client: address() });
+    let sample = || {
+        let tag =
+            request.first_key().and_then(|key| hash_tag(key)).map(|tag| format!("{{{}}}", escaped(tag)));
+        Sample { key: key(), tag, slot: request.slot(), client: address() }
+    };
+    recorder.top.note(map.sharding().shard_of(request.slot()), now, sample);
     if matches!(reply, Reply::Overloaded) {
         return;
     }

@@ -1,26 +1,18 @@
 //! Prometheus metrics. One scrape covers the operator and every member, wherever their addresses have moved:
 //! it adds what they have counted to the same fresh status that people see.
 
-mod processes;
-mod sheet;
-
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ebb_api::{
-    ControllerRow, MemberStatus, OPERATOR_POD, Objects, RolloutState, Safety, Stage, State, Status,
+    ControllerRow, Flag, GatewayName, MemberStatus, OPERATOR_POD, Objects, RolloutState, Safety, Stage,
+    State, Status,
 };
+use ebb_monitor::{Buckets, Sheet, families, rates::median};
 use futures::future::join_all;
 use jiff::Timestamp;
-pub use prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
 use serde_json::json;
-use sheet::Sheet;
 
-use crate::{
-    collector::{Answers, Collector},
-    lookup::is_attended,
-    service::Service,
-    traffic::History,
-};
+use crate::{collector::Answers, lookup::is_attended, service::Service, traffic::History};
 
 pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String {
     let names: Vec<_> = service.feed.read().objects.clusters.keys().cloned().collect();
@@ -43,7 +35,12 @@ pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String 
     }
     rollouts(&mut sheet, &service.feed.read().objects);
     if let Some((age, metrics)) = service.collector.operator() {
-        processes::operator(&mut sheet, age, &metrics);
+        families::operator(&mut sheet, age, &metrics);
+    }
+    for (name, usage) in service.collector.gateway_processes() {
+        of_gateway(&mut sheet, &service.feed.read().objects, &name, |sheet| {
+            families::gateway_process(sheet, &usage)
+        });
     }
     for (status, answers) in fleet {
         let Some(status) = status.ok().filter(|status| !status.deleted) else { continue };
@@ -57,8 +54,9 @@ pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String 
             }
             status.members.iter().for_each(|one| member(sheet, objects, one, status.database_up, &answers));
             gateways_up(sheet, objects, &status, &answers);
-            gateways(sheet, objects, &status.name, &service.collector);
-            traffic(sheet, objects, &status.name, &service.history);
+            gateways(sheet, objects, &status.name, service);
+            traffic(sheet, &status, &service.history);
+            round_trips(sheet, objects, &status.name, &answers);
         });
     }
     // A large fleet has megabytes of them.
@@ -232,8 +230,8 @@ fn database(sheet: &mut Sheet, status: &Status) {
 fn gateways_up(sheet: &mut Sheet, objects: &Objects, status: &Status, answers: &Answers) {
     let mut hosts = BTreeMap::<_, bool>::new();
     for (member, volume) in objects.volumes_of(&status.name) {
-        if let Some((_, metrics)) = answers.get(&member) {
-            *hosts.entry((&volume.host, &volume.zone)).or_default() |= metrics.gateway.is_some();
+        if let Some(answer) = answers.get(&member) {
+            *hosts.entry((&volume.host, &volume.zone)).or_default() |= answer.value.metrics.gateway.is_some();
         }
     }
     for ((host, zone), is_up) in hosts {
@@ -243,33 +241,71 @@ fn gateways_up(sheet: &mut Sheet, objects: &Objects, status: &Status, answers: &
     }
 }
 
-fn gateways(sheet: &mut Sheet, objects: &Objects, cluster: &str, collector: &Collector) {
+fn gateways(sheet: &mut Sheet, objects: &Objects, cluster: &str, service: &Service) {
     let endpoint = objects.clusters.get(cluster).and_then(|cluster| cluster.endpoint);
-    if let Some(is_up) = endpoint.and_then(|address| collector.endpoint_is_up(address)) {
+    if let Some(is_up) = endpoint.and_then(|address| service.collector.endpoint_is_up(address)) {
         sheet.gauge("endpoint_up", "Whether the process behind `ebb endpoint` is reporting", is_up);
     }
-    for (name, metrics) in collector.gateways(cluster) {
-        let host = name.to_string();
-        let zone = objects.hosts.get(&host).map_or("", |host| &host.zone);
-        sheet.labelled(&[("host", &host), ("zone", zone)], |sheet| processes::gateway(sheet, &metrics));
+    let times = service.history.times_by_gateway(cluster);
+    for (name, metrics) in service.collector.gateways(cluster) {
+        of_gateway(sheet, objects, &name, |sheet| families::gateway(sheet, &metrics, times.get(&name)));
     }
 }
 
-fn traffic(sheet: &mut Sheet, objects: &Objects, cluster: &str, history: &History) {
-    let mut overloaded = BTreeSet::new();
-    for (name, load) in history.loads(cluster) {
-        let host = name.to_string();
-        let zone = objects.hosts.get(&host).map_or("", |host| &host.zone);
-        for (command, times) in &load.traffic.commands {
-            let help = "Time from a request's arrival at the gateway until its reply, unless it was refused for overload";
-            sheet.labelled(&[("host", &host), ("zone", zone), ("command", command)], |sheet| {
-                sheet.histogram("gateway_request_duration_seconds", help, times)
-            });
-        }
-        overloaded.extend(&load.traffic.overloaded_by_reads | &load.traffic.overloaded_by_writes);
+fn of_gateway(sheet: &mut Sheet, objects: &Objects, name: &GatewayName, add: impl FnOnce(&mut Sheet)) {
+    let host = name.to_string();
+    let zone = objects.hosts.get(&host).map_or("", |host| &host.zone);
+    sheet.labelled(&[("host", &host), ("zone", zone)], add);
+}
+
+/// Each command's times are summed over the gateways, or their series would outnumber all others.
+fn traffic(sheet: &mut Sheet, status: &Status, history: &History) {
+    for (command, times) in history.times_by_command(&status.name) {
+        let help =
+            "Time from a request's arrival at a gateway until its reply, unless it was refused for overload";
+        sheet.labelled(&[("command", &command)], |sheet| {
+            sheet.histogram("gateway_request_duration_seconds", help, Buckets::Fine, &times)
+        });
     }
+    let overload = history.overload(&status.name);
     let help = "Members that are sent more than they can serve";
-    sheet.gauge("cluster_overloaded_members", help, overloaded.len() as f64);
+    sheet.gauge(
+        "cluster_overloaded_members",
+        help,
+        overload.by_reads.union(&overload.by_writes).count() as f64,
+    );
+    for flag in Flag::ALL {
+        sheet.labelled(&[("flag", json!(flag).as_str().unwrap_or_default())], |sheet| {
+            sheet.gauge(
+                "cluster_flagged",
+                "1 for each flag that `ebb status` shows for its clients",
+                status.serving.has(flag),
+            );
+        });
+    }
+}
+
+fn round_trips(sheet: &mut Sheet, objects: &Objects, cluster: &str, answers: &Answers) {
+    let zones =
+        BTreeMap::from_iter(objects.volumes_of(cluster).map(|(member, volume)| (member, &volume.zone)));
+    let mut pairs = BTreeMap::<_, Vec<u64>>::new();
+    for (member, answer) in answers {
+        for (peer, micros) in answer.value.vitals.iter().flat_map(|it| &it.round_trip_micros) {
+            if let Some((one, other)) = zones.get(member).zip(zones.get(peer)) {
+                pairs.entry((one.min(other), one.max(other))).or_default().push(*micros);
+            }
+        }
+    }
+    for ((zone, peer_zone), micros) in pairs {
+        sheet.labelled(&[("zone", zone), ("peer_zone", peer_zone)], |sheet| {
+            let seconds = median(micros).unwrap_or(0) as f64 / 1e6;
+            sheet.gauge(
+                "zone_round_trip_seconds",
+                "The median of the links between two zones' members",
+                seconds,
+            );
+        });
+    }
 }
 
 fn member(sheet: &mut Sheet, objects: &Objects, member: &MemberStatus, is_known: bool, answers: &Answers) {
@@ -278,8 +314,8 @@ fn member(sheet: &mut Sheet, objects: &Objects, member: &MemberStatus, is_known:
     sheet.labelled(&[("member", &member.name), ("host", &member.host), ("zone", &member.zone)], |sheet| {
         sheet.gauge("member_restarts", "Times that its present pod was restarted after an exit", restarts);
         sheet.gauge("member_scraped", "Whether the member itself answered this scrape", answer.is_some());
-        if let Some((_, metrics)) = answer {
-            processes::member(sheet, metrics);
+        if let Some(answer) = answer {
+            families::member(sheet, &answer.value);
         }
         if !is_known {
             return;

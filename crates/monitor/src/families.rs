@@ -1,11 +1,13 @@
-//! What the operator and the members have counted themselves.
+//! The metrics that the operator, members and gateways count themselves.
 
 use std::time::Duration;
 
 use ebb_api::{OperatorMetrics, Passes};
-use ebb_protocol::metrics::{GatewayMetrics, MemberMetrics, Requests};
+use ebb_protocol::metrics::{GatewayMetrics, Histogram, MemberMetrics, Requests};
 
-use super::Sheet;
+use ebb_protocol::metrics::vitals::{ProcessUsage, Reading, Vitals};
+
+use crate::{Buckets, Sheet};
 
 pub fn operator(sheet: &mut Sheet, report_age: Duration, metrics: &OperatorMetrics) {
     let help = "Time since the operator last reported its metrics";
@@ -25,13 +27,24 @@ fn passes(sheet: &mut Sheet, passes: &Passes) {
     let results = [("acted", acted), ("waiting", waited), ("converged", converged), ("failed", failed)];
     counters(sheet, "operator_passes", "Passes over the cluster, by what they came to", "result", &results);
     counters(sheet, "operator_errors", "Passes that failed, by cause", "cause", &errors);
-    sheet.histogram("operator_pass_duration_seconds", "Time to observe, plan and act", &passes.durations);
+    sheet.histogram(
+        "operator_pass_duration_seconds",
+        "Time to observe, plan and act",
+        Buckets::Fine,
+        &passes.durations,
+    );
 }
 
-pub fn member(sheet: &mut Sheet, metrics: &MemberMetrics) {
+pub fn member(sheet: &mut Sheet, Reading { metrics, vitals }: &Reading) {
+    vitals.iter().for_each(|it| self::vitals(sheet, it));
     let MemberMetrics { requests, syncs, copies, backlog_bytes, keys, gateway: _ } = metrics;
     self::requests(sheet, requests);
-    sheet.histogram("member_sync_duration_seconds", "Time from a change until the log has synced it", syncs);
+    sheet.histogram(
+        "member_sync_duration_seconds",
+        "Time from a change until the log has synced it",
+        Buckets::Coarse,
+        syncs,
+    );
     let ended = [("finished", copies.finished), ("abandoned", copies.abandoned)];
     counters(sheet, "member_copies", "Shard copies into the member that have ended", "result", &ended);
     let running = copies.started.saturating_sub(copies.finished + copies.abandoned);
@@ -45,7 +58,50 @@ pub fn member(sheet: &mut Sheet, metrics: &MemberMetrics) {
     sheet.gauge("member_keys", "An estimate of the keys in its replicas", *keys as f64);
 }
 
-pub fn gateway(sheet: &mut Sheet, metrics: &GatewayMetrics) {
+fn vitals(sheet: &mut Sheet, Vitals { process, store, .. }: &Vitals) {
+    let lookups = [("hit", store.cache_hits), ("miss", store.cache_misses)];
+    counters(
+        sheet,
+        "member_cache_lookups",
+        "Lookups of keys, of which a miss reads the disk",
+        "result",
+        &lookups,
+    );
+    sheet.gauge(
+        "member_compactions_owed",
+        "Compactions that are due, and have yet to start",
+        store.compactions_owed as f64,
+    );
+    let help = "Overwritten and deleted values that compactions have yet to free";
+    sheet.gauge("member_garbage_bytes", help, store.garbage_bytes as f64);
+    let help = "Added to each sync because flushes and compactions are behind";
+    sheet.gauge("member_throttle_seconds", help, store.throttle_micros as f64 / 1e6);
+    let names = ["member_cpu_seconds", "member_cpu_wait_seconds", "member_resident_memory_bytes"];
+    process.iter().for_each(|usage| self::process(sheet, names, usage));
+}
+
+/// A gateway is one process for all of its clusters.
+pub fn gateway_process(sheet: &mut Sheet, usage: &ProcessUsage) {
+    process(
+        sheet,
+        ["gateway_cpu_seconds", "gateway_cpu_wait_seconds", "gateway_resident_memory_bytes"],
+        usage,
+    );
+}
+
+fn process(sheet: &mut Sheet, [time, wait, memory]: [&'static str; 3], usage: &ProcessUsage) {
+    sheet.seconds(time, "Processor time of all its threads", usage.processor_micros);
+    let waited = usage.loops.iter().map(|it| it.waiting_micros).sum();
+    sheet.seconds(wait, "Time in which its event loops were ready to run, but had no processor", waited);
+    sheet.gauge(memory, "The memory that it occupies, without the page cache", usage.resident_bytes as f64);
+}
+
+/// `times` are those of all its commands.
+pub fn gateway(sheet: &mut Sheet, metrics: &GatewayMetrics, times: Option<&Histogram>) {
+    if let Some(times) = times.filter(|it| it.count() > 0) {
+        let help = "Time from a request's arrival at this gateway until its reply, for all commands";
+        sheet.histogram("gateway_latency_seconds", help, Buckets::Coarse, times);
+    }
     sheet.gauge(
         "gateway_connections",
         "Open connections of this cluster's clients",
@@ -83,7 +139,7 @@ fn requests(sheet: &mut Sheet, requests: &Requests) {
     for (kind, durations) in [("read", &requests.reads), ("write", &requests.writes)] {
         let help = "Time inside the member of the commands that were done";
         sheet.labelled(&[("kind", kind)], |sheet| {
-            sheet.histogram("member_request_duration_seconds", help, durations)
+            sheet.histogram("member_request_duration_seconds", help, Buckets::Coarse, durations)
         });
     }
     sheet.counter("member_client_received_bytes", "Read from clients", requests.received_bytes);

@@ -1,6 +1,6 @@
 //! One scrape's samples. Other processes do the counting, so these are finished values and not live metrics.
 
-use std::{collections::BTreeMap, fmt, ops::RangeInclusive};
+use std::{collections::BTreeMap, fmt};
 
 use ebb_protocol::metrics::Histogram;
 use prometheus_client::{
@@ -10,8 +10,14 @@ use prometheus_client::{
     registry::Registry,
 };
 
-/// Buckets end at these powers of two, in microseconds: from 0.128 ms to 4.2 s.
-const BUCKET_POWERS: RangeInclusive<u32> = 7..=22;
+/// Each bucket is a series, so a histogram that every member or gateway has takes few.
+#[derive(Clone, Copy)]
+pub enum Buckets {
+    /// Each ends at twice the one before, from 0.128 ms to 4.2 s.
+    Fine,
+    /// At four times, from 0.5 ms to 2.1 s.
+    Coarse,
+}
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -32,6 +38,7 @@ struct Family {
 enum Value {
     Gauge(f64),
     Counter(u64),
+    Seconds(f64),
     Histogram { seconds: f64, buckets: Vec<(f64, u64)> },
 }
 
@@ -45,8 +52,23 @@ impl Sheet {
         self.add(name, help, Value::Counter(value));
     }
 
-    pub fn histogram(&mut self, name: &'static str, help: &'static str, histogram: &Histogram) {
-        let bounds = BUCKET_POWERS.map(|power| 1u64 << power);
+    /// A counter of time. Its name gets `_total`.
+    pub fn seconds(&mut self, name: &'static str, help: &'static str, micros: u64) {
+        self.add(name, help, Value::Seconds(micros as f64 / 1e6));
+    }
+
+    pub fn histogram(
+        &mut self,
+        name: &'static str,
+        help: &'static str,
+        buckets: Buckets,
+        histogram: &Histogram,
+    ) {
+        let powers = match buckets {
+            Buckets::Fine => (7..=22).step_by(1),
+            Buckets::Coarse => (9..=21).step_by(2),
+        };
+        let bounds = powers.map(|power| 1u64 << power);
         let reached = bounds.map(|micros| (micros as f64 / 1e6, histogram.count_up_to(micros)));
         let mut below = 0;
         let buckets = reached
@@ -97,7 +119,7 @@ impl Value {
     fn kind(&self) -> MetricType {
         match self {
             Value::Gauge(_) => MetricType::Gauge,
-            Value::Counter(_) => MetricType::Counter,
+            Value::Counter(_) | Value::Seconds(_) => MetricType::Counter,
             Value::Histogram { .. } => MetricType::Histogram,
         }
     }
@@ -106,6 +128,7 @@ impl Value {
         match self {
             Value::Gauge(value) => encoder.encode_gauge(value),
             Value::Counter(value) => encoder.encode_counter::<NoLabelSet, _, u64>(value, None),
+            Value::Seconds(value) => encoder.encode_counter::<NoLabelSet, _, f64>(value, None),
             Value::Histogram { seconds, buckets } => {
                 let count = buckets.iter().map(|(_, count)| count).sum();
                 encoder.encode_histogram::<NoLabelSet>(*seconds, count, buckets, None)

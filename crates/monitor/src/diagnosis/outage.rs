@@ -1,0 +1,53 @@
+//! Members or coordinators that don't answer at all.
+
+use std::collections::BTreeSet;
+
+use ebb_api::words::{count, list};
+use ebb_api::{Cause, Finding, Flag, Symptoms};
+
+use super::{Weight, finding, is_strained};
+
+pub(super) fn find(symptoms: &Symptoms) -> Option<(Weight, Finding)> {
+    let status = &symptoms.status;
+    let answers = |name: &String| symptoms.members.iter().any(|member| member.name == *name);
+    let down =
+        Vec::from_iter(status.members.iter().filter(|it| !it.up && !answers(&it.name) && it.stage.is_none()));
+    if status.creating || (status.database_up && down.is_empty()) {
+        return None;
+    }
+    let hosts = list(BTreeSet::from_iter(down.iter().map(|member| &member.host)));
+    let is_lost = |zone: &&String| {
+        down.iter().filter(|it| it.zone == **zone).count()
+            == status.members.iter().filter(|it| it.zone == **zone).count()
+    };
+    let lost_zones = BTreeSet::from_iter(down.iter().map(|member| &member.zone).filter(is_lost));
+    let summary = match () {
+        () if !status.database_up => "the coordinators don't answer".into(),
+        () if lost_zones.is_empty() => format!("members are down, on {hosts}"),
+        () => format!("no member is up in zone {}", list(lost_zones)),
+    };
+    let unwritable = status.shards.total - status.shards.writable;
+    let mut evidence = Vec::new();
+    if !down.is_empty() {
+        evidence.push(format!(
+            "no answer comes from {}",
+            list(down.iter().map(|it| format!("{} on {}", it.name, it.host)))
+        ));
+    }
+    if status.database_up && unwritable > 0 {
+        evidence.push(format!("{} refuse writes", count(unwritable, "shard")));
+    }
+    evidence.extend(status.foremost_wait().cloned());
+    let remedy = format!(
+        "`ebb get hosts` and `ebb get pods` show what has stopped, and `ebb status {}` what to try",
+        status.name
+    );
+    let weight = if !status.database_up || unwritable > 0 {
+        Weight::Stop
+    } else if status.serving.has(Flag::Failing) || is_strained(symptoms) {
+        Weight::Delay(0)
+    } else {
+        Weight::Slight
+    };
+    Some((weight, finding(Cause::Outage, summary, evidence, vec![remedy])))
+}
