@@ -24,7 +24,9 @@ with Lab() as lab:
     time.sleep(25)
     name = random.choice(list(faults.FAULTS)) if options.fault == "random" else options.fault
     words, end = faults.FAULTS.get(name, lambda _: ("no fault", lambda: None))(lab)
-    lab.say(f"it has begun: ebb --home {lab.home} status db; the page is at {lab.ebb('ui', '--no-open').stdout.strip()}")
+    lab.say(
+        f"it has begun: ebb --home {lab.home} status db; the page is at {lab.ebb('ui', '--no-open').stdout.strip()}"
+    )
     signal.alarm(0)
     try:
         time.sleep(60 * options.minutes)

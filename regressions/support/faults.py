@@ -53,7 +53,9 @@ def slow_zone(lab):
 
 def hot_tag(lab):
     tag = f"{{cart:{random.randrange(1000)}}}"
-    senders = [multiprocessing.get_context("fork").Process(target=hammer, args=(lab.url, tag), daemon=True) for _ in range(3)]
+    senders = [
+        multiprocessing.get_context("fork").Process(target=hammer, args=(lab.url, tag), daemon=True) for _ in range(3)
+    ]
     for sender in senders:
         sender.start()
     return f"the hash tag {tag} is hot", lambda: [sender.kill() for sender in senders]

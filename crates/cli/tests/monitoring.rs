@@ -104,8 +104,7 @@ fn the_page_plots_p50_and_p99_under_load_and_keeps_a_persons_place_at_any_width(
 #[test]
 fn the_page_gives_a_hot_keys_load_to_its_primary_and_not_to_the_host_of_its_gateway() {
     let ebb = Ebb::with_three_members(4);
-    let url = ebb.endpoint("db");
-    let mut connection = support::log_in(ebb_check::Endpoint::parse(&url).unwrap().address, &url);
+    let mut connection = support::log_in_as_proxy(&ebb.endpoint("db"));
     eventually("the primary alone to have load", || {
         connection.call(&["INCR", "hot"]).unwrap();
         let answer: serde_json::Value = serde_json::from_str(&get(&ebb, "/ui/v1/clusters/db")).unwrap();

@@ -179,9 +179,9 @@ function fleetView({ clusters, hosts, gateways, rollouts }) {
     observed(status, bytes(total(status.zones, "bytes"))),
     shown(status.serving.fullness, percent),
     status.drain.bytesLeft || status.drain.bytesToReadBack ? timeLeft(status) : "–",
-    prose(status.blockers[0]?.cause ?? status.waitingOn[0] ?? ""),
+    span(status.waitingOn.length ? "" : "busy", prose(status.blockers[0]?.cause ?? status.waitingOn[0] ?? status.warnings[0] ?? "")),
   ]);
-  const heads = ["Name", "Clients", "State", "Data", "Requests/s", "p99", "Errors/s", "Members", "Size", "Fullest", "Time left", "Waiting on"];
+  const heads = ["Name", "Clients", "State", "Data", "Requests/s", "p99", "Errors/s", "Members", "Size", "Fullest", "Time left", "Waiting on, or warning"];
   const hostStyle = (host) => (host.safeToStop ? "verified" : host.retiring ? "excluded" : "staying");
   const disk = ({ freeBytes, diskBytes }) => (diskBytes === null ? "–" : `${bytes(freeBytes)} free of ${bytes(diskBytes)}`);
   const hostRow = (host) => [host.name, host.zone, count(host.members), disk(host), host.version ?? ""];

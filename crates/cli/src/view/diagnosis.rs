@@ -105,7 +105,7 @@ fn members(symptoms: &Symptoms) -> String {
     let listed = indent(&table(header, members.iter().take(MEMBERS_LISTED).map(cells)));
     match members.len() {
         0 => String::new(),
-        ..=MEMBERS_LISTED => format!("\n{listed}"),
+        1..=MEMBERS_LISTED => format!("\n{listed}"),
         all => format!("\n{listed}\n  These are the busiest of {all} members. `-o json` has them all.\n"),
     }
 }
