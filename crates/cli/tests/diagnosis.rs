@@ -100,20 +100,12 @@ fn status_flags_slow_requests_and_diagnose_names_their_disks_and_then_a_frozen_g
     let mut connection = connect(&ebb, "db", 0);
     let finds = |words: &str| ebb.json("diagnose db")["findings"].to_string().contains(words).then_some(());
     ebb.ok("chaos slow all --disk 400ms");
-    let is_done = std::sync::atomic::AtomicBool::new(false);
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            while !is_done.load(std::sync::atomic::Ordering::Relaxed)
-                && connection.call(&["INCR", "key"]).is_ok()
-            {}
-        });
-        let checks = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
-            eventually("the fleet's table to flag it", || ebb.ok("status").contains("SLOW").then_some(()));
-            eventually("the disks to be named", || finds("disks are slow, on all 3 members"));
-        }));
-        is_done.store(true, std::sync::atomic::Ordering::Relaxed);
-        checks.unwrap();
+    // It ends with the cluster.
+    std::thread::spawn(move || {
+        std::iter::repeat_with(|| connection.call(&["INCR", "key"])).find(Result::is_err)
     });
+    eventually("the fleet's table to flag it", || ebb.ok("status").contains("SLOW").then_some(()));
+    eventually("the disks to be named", || finds("disks are slow, on all 3 members"));
     ebb.ok("chaos heal");
     ebb.ok("chaos freeze b-1/gateway");
     eventually("the gateway to be named", || finds("the gateway of b-1 is frozen"));

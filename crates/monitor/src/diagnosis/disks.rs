@@ -30,9 +30,12 @@ pub(super) fn slow_syncs(symptoms: &Symptoms) -> Option<(Weight, Finding)> {
         None => format!("an fsync takes {} there, and every write waits for three", time(micros)),
     }));
     evidence.extend(sidelinings(slow.iter().copied()));
-    let summary = format!("disks are slow, on {}", place(&slow, symptoms));
-    let verdict = median(slow.iter().filter_map(|it| Some(it.sidelined?.takes.as_micros() as u64)));
-    let weight = Weight::Delay(typical(&slow).max(verdict)?);
+    // A member that has been emptied syncs nothing until its next trial, and holds no request up.
+    let (summary, weight) = match typical(&slow).filter(|micros| *micros >= SLOW_SYNC_MICROS) {
+        Some(micros) => ("disks are slow", Weight::Delay(micros)),
+        None => ("disks are slow, or were when last tried", Weight::Slight),
+    };
+    let summary = format!("{summary}, on {}", place(&slow, symptoms));
     Some((weight, finding(Cause::Disk, summary, evidence, remedies(&slow, symptoms))))
 }
 

@@ -77,7 +77,10 @@ pub(super) fn find(symptoms: &Symptoms) -> Option<(Weight, Finding)> {
     let sidelined = Vec::from_iter(symptoms.members.iter().filter(is_sidelined));
     let (cause, summary) = match &slow[..] {
         [] if sidelined.is_empty() => return None,
-        [] => (Cause::Link, format!("links are slow or lossy, at {}", place(&sidelined, symptoms))),
+        [] => (
+            Cause::Link,
+            format!("links are lossy, or were slow when last tried, at {}", place(&sidelined, symptoms)),
+        ),
         // Such zones may simply be far apart.
         _ if quick.is_empty() && !is_strained(symptoms) => return None,
         _ if quick.is_empty() => {
@@ -104,9 +107,8 @@ pub(super) fn find(symptoms: &Symptoms) -> Option<(Weight, Finding)> {
             _ => "if it lasts, move off that machine with `ebb retire HOST`".into(),
         },
     ];
-    let verdict = median(sidelined.iter().filter_map(|it| Some(it.sidelined?.takes.as_micros() as u64)));
     // A request crosses a slow link on its way to the primary, and again to a replica.
-    let weight = Weight::Delay(typical(&slow).map(|micros| 2 * micros).or(verdict)?);
+    let weight = typical(&slow).map_or(Weight::Slight, |micros| Weight::Delay(2 * micros));
     Some((weight, finding(cause, summary, evidence, remedies)))
 }
 

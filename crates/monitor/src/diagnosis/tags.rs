@@ -15,8 +15,9 @@ const DOMINANT: f64 = 0.25;
 pub(super) fn hot_on<'a>(member: &MemberLoad, symptoms: &'a Symptoms) -> Option<&'a TagLoad> {
     let tag = symptoms.tags.iter().find(|tag| tag.member.as_ref() == Some(&member.name))?;
     let all: f64 = symptoms.members.iter().map(|it| it.requests_per_second).sum();
+    let usual = median(symptoms.members.iter().map(|it| it.requests_per_second as u64))?;
     let own_share = member.requests_per_second / all;
-    let stands_out = own_share * symptoms.members.len() as f64 >= 2.0 && tag.share >= own_share / 3.0;
+    let stands_out = member.requests_per_second >= 2.0 * usual as f64 && tag.share >= own_share / 3.0;
     let is_hot = tag.share >= DOMINANT || (stands_out && is_at_its_limit(member));
     (is_hot && tag.requests_per_second >= FEWEST_REQUESTS_PER_SECOND).then_some(tag)
 }

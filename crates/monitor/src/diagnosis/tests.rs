@@ -142,7 +142,9 @@ fn a_disk_is_still_named_once_its_member_has_been_emptied_and_clients_are_well()
     symptoms.members[6].sync_micros = None;
     symptoms.members[6].sidelined =
         Some(Slowness { part: SlowPart::Disk, takes: millis(60), others_take: millis(2) });
-    assert_only(&symptoms, Cause::Disk, "disks are slow, on db-6 on b-2");
+    assert_only(&symptoms, Cause::Disk, "disks are slow, or were when last tried, on db-6 on b-2");
+    symptoms.tags = vec![tag(0.6)];
+    assert_eq!(causes(&symptoms), [Cause::HotTag, Cause::Disk], "it holds no request up");
 }
 
 #[test]
