@@ -1,7 +1,8 @@
-//! How many requests each shard has answered lately, by which primaries are weighed.
+//! How many requests each shard has answered lately, and what they cost. Members are balanced by that.
 
 use std::time::Duration;
 
+use ebb_protocol::cost::{Cost, Costs};
 use ebb_protocol::{ShardId, Time};
 
 /// All counts are halved together, so that they always cover the same time.
@@ -11,6 +12,8 @@ const RECOUNT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Demand {
     requests: Vec<u64>,
+    /// Reported less often than the requests, so only their means are used.
+    costs: Vec<Costs>,
     began_at: Time,
     halved_at: Time,
     /// The seconds that the counts covered then.
@@ -22,6 +25,7 @@ impl Demand {
     pub fn new(now: Time) -> Self {
         Self {
             requests: Vec::new(),
+            costs: Vec::new(),
             began_at: now,
             halved_at: now,
             covered: 0.0,
@@ -34,6 +38,7 @@ impl Demand {
         if now >= self.halved_at + HALF_LIFE {
             let halvings = (now - self.halved_at).div_duration_f32(HALF_LIFE).min(63.0) as u32;
             self.requests.iter_mut().for_each(|requests| *requests >>= halvings);
+            self.costs.iter_mut().for_each(|costs| costs.fade(halvings));
             (self.covered, self.halved_at) = (self.seconds(now) / f64::from(halvings).exp2(), now);
         }
         for &(shard, count) in answered {
@@ -43,8 +48,17 @@ impl Demand {
         }
     }
 
+    pub fn note_costs(&mut self, costs: &[(ShardId, Costs)]) {
+        for &(shard, more) in costs {
+            let index = usize::from(shard.0);
+            self.costs.resize(self.costs.len().max(index + 1), Costs::default());
+            self.costs[index].add(more);
+        }
+    }
+
     /// After a split. Either half may be the busy one, and counts that began at different times can't be compared.
     pub fn restart(&mut self, now: Time) {
+        self.costs.clear();
         (self.began_at, self.covered) = (now, -(now - self.halved_at).as_secs_f64());
         if std::mem::take(&mut self.requests).iter().any(|requests| *requests > 0) || now < self.recounted_at
         {
@@ -69,5 +83,9 @@ impl Demand {
 
     pub fn of(&self, shard: ShardId) -> u64 {
         self.requests.get(usize::from(shard.0)).copied().unwrap_or(0)
+    }
+
+    pub fn cost_of(&self, shard: ShardId) -> Cost {
+        self.costs.get(usize::from(shard.0)).map(Costs::mean).unwrap_or_default()
     }
 }

@@ -14,6 +14,7 @@
 //! carries on with the same plan. Each shard is then steered on its own. `epochs` picks the best epoch
 //! that its live holders allow, and `copies` brings the data to home members that lack it.
 
+mod balancing;
 mod blockages;
 mod clients;
 mod command;

@@ -7,6 +7,7 @@ use ebb_protocol::admin::{MemberSpec, Preview, Standing};
 use ebb_protocol::capacity::{DiskSpace, Limit, Purpose};
 use ebb_protocol::{COPIES, MemberId, Time};
 
+use crate::balancing::Balancing;
 use crate::command::Step;
 use crate::copies::Copies;
 use crate::facts::View;
@@ -21,10 +22,6 @@ use crate::situation::Situation;
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Shards grow unevenly. Their homes are reviewed once one has changed by this much, or by a quarter.
 const NOTABLE_GROWTH_BYTES: u64 = 32 << 20;
-/// Primaries are chosen again once a member answers this many percent more requests than the mean.
-const NOTABLE_LOAD_PERCENT: u64 = 15;
-/// And at least this many more, which is about 100 a second.
-const NOTABLE_REQUESTS: u64 = 2000;
 /// What a request costs a gateway, in parts of what it costs its primary.
 const COST_AT_A_GATEWAY: f64 = 0.3;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
@@ -44,10 +41,7 @@ pub(crate) struct Planning {
     /// Whether the committed plan leaves some member short until the repairs are over.
     is_provisional: bool,
     reviewed_at: Time,
-    /// When the primaries were last weighed by themselves.
-    weighed_at: Time,
-    /// Whether they were then shared by number, and the cluster has been idle since.
-    weighed_idle: bool,
+    balancing: Balancing,
     planned_at: Time,
     /// Each shard's size at that time.
     planned_bytes: Vec<u64>,
@@ -124,41 +118,16 @@ impl Planning {
             };
             self.plan(planner, &candidates, basis, rebalance, proposer);
         }
-        if !self.in_flight && self.is_time_to_weigh(planner, &candidates) && !held {
-            self.propose_homes(
-                planner,
-                &candidates,
-                view.map.plan_basis,
-                planner.as_planned(&candidates).finish(),
-                proposer,
-            );
+        if !self.in_flight
+            && let Some(homes) = self.balancing.review(planner, &candidates, self.left_some_unplaced)
+        {
+            self.propose_homes(planner, &candidates, view.map.plan_basis, homes, proposer);
         }
         self.is_stale = false;
     }
 
-    /// Whether the primaries are yet to be weighed by the requests that have come since a split.
     pub fn awaits_recount(&self, view: View) -> bool {
-        view.demand.recounted_at() > self.weighed_at
-    }
-
-    fn is_time_to_weigh(&mut self, planner: Planner, candidates: &Candidates) -> bool {
-        let (view, was_split) = (planner.view, self.awaits_recount(planner.view));
-        // Primaries that suited a load which has ended would leave the next load to a few members.
-        let is_idle =
-            view.demand.total(view.now).is_some_and(|it| crate::placement::is_idle(&candidates.sites, it));
-        self.weighed_idle &= is_idle;
-        let is_at_rest = !self.left_some_unplaced && view.unfinished.is_empty() && !view.holds_moves();
-        if is_idle && !self.weighed_idle && is_at_rest {
-            (self.weighed_at, self.weighed_idle) = (view.now, true);
-            return true;
-        }
-        let due = if was_split { view.demand.recounted_at() } else { self.weighed_at + REVIEW_INTERVAL };
-        if view.now < due {
-            return false;
-        }
-        self.weighed_at = view.now;
-        !self.left_some_unplaced
-            && (was_split || view.unfinished.is_empty() && planner.has_a_busy_primary(candidates))
+        self.balancing.awaits_recount(view)
     }
 
     /// A stand-in may have been adopted, or a member retired, under a plan that was on its way. Or a leaver has lost
@@ -270,6 +239,10 @@ impl Candidates {
 impl Planner<'_> {
     /// The homes as they are, for a change that leaves most of them alone.
     pub fn as_planned<'c>(&self, candidates: &'c Candidates) -> Reassignment<'c> {
+        Reassignment::new(&candidates.sites, self.planned_items(candidates))
+    }
+
+    pub fn planned_items(&self, candidates: &Candidates) -> Vec<Item> {
         let items = self.view.map.shards.iter().zip(self.view.shards).map(|(shard, known)| {
             let incumbents =
                 Vec::from_iter(shard.home.iter().filter_map(|member| candidates.index.get(member).copied()));
@@ -277,29 +250,18 @@ impl Planner<'_> {
                 bytes: known.bytes,
                 base_weight: base_weight(self.view.map.sharding(), shard.record.id),
                 requests: self.view.demand.of(shard.record.id),
+                cost: self.view.demand.cost_of(shard.record.id),
                 slots: incumbents.iter().map(|&site| Slot { site, tie: Tie::Planned }).collect(),
                 incumbents,
                 ..Item::default()
             }
         });
-        Reassignment::new(&candidates.sites, items.collect())
+        items.collect()
     }
 
     fn is_repairing(&self) -> bool {
         let mut unfinished = self.view.unfinished.iter().map(|shard| self.view.situation(*shard));
         unfinished.any(|it| (1..COPIES).contains(&it.live_copies()) && it.owed().next().is_some())
-    }
-
-    fn has_a_busy_primary(&self, candidates: &Candidates) -> bool {
-        let other_work = candidates.members.iter().zip(&candidates.sites);
-        let mut loads =
-            BTreeMap::from_iter(other_work.map(|(member, site)| (Some(member), site.other_requests)));
-        for shard in &self.view.map.shards {
-            *loads.entry(shard.home.first()).or_default() += self.view.demand.of(shard.record.id);
-        }
-        let mean = loads.values().sum::<u64>() / self.view.map.active_members().count().max(1) as u64;
-        let notable = mean + NOTABLE_REQUESTS.max(mean * NOTABLE_LOAD_PERCENT / 100);
-        loads.values().any(|load| *load > notable)
     }
 
     /// A replica that has nowhere to go stays where it is, or was.
@@ -406,6 +368,7 @@ impl Planner<'_> {
             bytes: situation.known.bytes,
             base_weight: base_weight(map.sharding(), record.id),
             requests: self.view.demand.of(record.id),
+            cost: self.view.demand.cost_of(record.id),
             slots,
             needs_repair,
             live_zones: live.copied().collect(),

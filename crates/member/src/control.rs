@@ -53,6 +53,8 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 // A timer that is only put off still wakes the thread at its old time.
                 heartbeat_due.set(sleep(HEARTBEAT_INTERVAL + PULSE_GRACE));
                 member.control.report(heartbeat(&member, &mut load));
+                let costs = member.node.borrow_mut().costs();
+                costs.into_iter().for_each(|costs| member.control.report(costs));
                 if member.control.has_heard_within(SUSPICION) {
                     member.peers.notice_all(member.node.borrow().routing());
                 }

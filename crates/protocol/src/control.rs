@@ -58,6 +58,8 @@ pub enum Report {
     Unreachable(BTreeSet<MemberId>),
     /// From format 3. A gateway has said this to the member.
     Clients(crate::clients::ClientNews),
+    /// From format 3. What the requests that it has answered since the last such report have cost.
+    Costs(Vec<(ShardId, crate::cost::Costs)>),
 }
 
 /// What a member can say for its shards at the instant of a ping.

@@ -68,6 +68,9 @@ pub enum Feature {
 
     /// Gateways count requests by hash tag.
     TopByTag,
+
+    /// Members report what each shard's requests cost.
+    ShardCosts,
 }
 
 impl Feature {

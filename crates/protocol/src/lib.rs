@@ -8,6 +8,7 @@ pub mod clients;
 pub mod comparison;
 pub mod control;
 pub mod copy;
+pub mod cost;
 pub mod countdowns;
 mod entry;
 pub mod expiry;

@@ -60,6 +60,7 @@ impl Director {
                 self.publisher.note_gateway(member, address)
             }
             Report::Clients(news) => self.on_client_news(member, news),
+            Report::Costs(costs) => self.facts.demand.note_costs(&costs),
             Report::Copies(reports) => self.copies.note_reports(member, reports),
             Report::Overdue(waits) => {
                 self.facts.health.note_overdue(self.facts.now, member, waits);

@@ -2,6 +2,7 @@
 
 use ebb_protocol::COPIES;
 use ebb_protocol::capacity::DiskSpace;
+use ebb_protocol::cost::Cost;
 
 /// A member, to placement. Sites and zones are known by their index.
 #[derive(Clone, Debug)]
@@ -25,6 +26,8 @@ pub(crate) struct Item {
     pub base_weight: u64,
     /// Over the same recent time for every item.
     pub requests: u64,
+    /// Of each request.
+    pub cost: Cost,
     /// The replicas that may stay, in distinct zones.
     pub slots: Vec<Slot>,
     /// Whether it is short of live copies.
@@ -76,6 +79,10 @@ pub(crate) enum Rebalance {
 impl Item {
     pub(super) fn weight(&self) -> i64 {
         (self.bytes + self.base_weight) as i64
+    }
+
+    pub(super) fn sites(&self) -> impl Iterator<Item = usize> {
+        self.slots.iter().map(|slot| slot.site)
     }
 
     pub(super) fn lacks_a_zone(&self) -> bool {

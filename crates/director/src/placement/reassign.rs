@@ -8,7 +8,7 @@ use super::input::{Item, Site};
 use super::{Layout, primaries};
 
 /// A site's load afterwards, in percent. It is inside what `level` tolerates, so that nothing moves back.
-const ALLOWED_PERCENT: RangeInclusive<i64> = 62..=113;
+pub(super) const ALLOWED_PERCENT: RangeInclusive<i64> = 62..=113;
 /// To relieve a site that would hold up the drain. `level` tolerates this until the members change again.
 const ALLOWED_IN_NEED_PERCENT: RangeInclusive<i64> = 52..=128;
 
@@ -69,6 +69,11 @@ impl<'a> Reassignment<'a> {
             only_in(from, to).for_each(|site| layout.add(site, item));
         }
         is_even
+    }
+
+    /// Swaps hot shards of these sites for cold ones, as far as the sites are busy whoever leads.
+    pub fn relieve(&mut self, sites: &[usize]) {
+        self.0.relieve(sites);
     }
 
     /// Each shard's sites, as `place` gives them.

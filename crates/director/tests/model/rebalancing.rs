@@ -1,8 +1,11 @@
-//! What must move no data: splits, and sizes that are late or that wander.
+//! What must move no data: splits, sizes that are late or that wander, and a load that doesn't last.
 
-use ebb_protocol::admin::{Change, Hindrance};
+use std::collections::BTreeSet;
+
+use ebb_protocol::admin::{Change, Hindrance, Policy};
 use ebb_protocol::capacity::{DiskSpace, LOG_RESERVE_BYTES, Usage};
 use ebb_protocol::control::{Heartbeat, ReplicaSize, Report};
+use ebb_protocol::cost::Costs;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 
@@ -142,4 +145,55 @@ fn primaries_are_shared_by_number_again_once_a_skewed_load_has_ended() {
     assert_eq!(led(&cluster).into_iter().min(), Some(1), "the hottest shard has a member to itself");
     pass(&mut cluster, seconds(120));
     assert!(led(&cluster).iter().all(|led| (10..=16).contains(led)), "{:?}", led(&cluster));
+}
+
+impl Cluster {
+    fn holders(&self) -> Vec<BTreeSet<MemberId>> {
+        self.epochs().map(|epoch| epoch.replicas.iter().map(|it| it.member).collect()).collect()
+    }
+
+    /// Writes go to these shards alone.
+    fn write_to(&mut self, hot: &[ShardId], time: u64) {
+        for _ in 0..time {
+            let member = self.primary_of(hot[0]);
+            let free = self.members[&member].disk_free_bytes;
+            let disk = DiskSpace { id: member.0, size: free, free, ..DiskSpace::default() };
+            let requests = hot.iter().map(|shard| (*shard, 1000)).collect();
+            self.report(member, Report::Heartbeat(Heartbeat { requests, disk, ..Heartbeat::default() }));
+            self.report(
+                member,
+                Report::Costs(hot.iter().map(|it| (*it, Costs::of_one(true, 300, 5))).collect()),
+            );
+            let end = self.now + seconds(1);
+            self.run_until(|cluster| cluster.now >= end);
+        }
+    }
+
+    fn most_held_of(&self, hot: &[ShardId]) -> usize {
+        let holders = self.holders();
+        let held = |member| hot.iter().filter(|shard| holders[usize::from(shard.0)].contains(member)).count();
+        self.members.keys().map(held).max().unwrap()
+    }
+}
+
+#[test]
+fn hot_shards_leave_a_member_that_stays_busy_and_no_set_is_added() {
+    let mut cluster = Cluster::new(&[3; 5], 256, MIB);
+    let (before, first) = (cluster.holders(), cluster.primary_of(ShardId(0)));
+    let on_the_first = (0..256).filter(|shard| before[usize::from(*shard)].contains(&first));
+    let hot = Vec::from_iter(on_the_first.take(12).map(ShardId));
+    cluster.write_to(&hot, 50);
+    assert_eq!(cluster.holders(), before, "a brief load moves only primaries");
+
+    cluster.set_policy(Policy { paused: true, ..Policy::default() });
+    cluster.write_to(&hot, 100);
+    assert_eq!(cluster.holders(), before, "a paused cluster moves nothing");
+
+    cluster.set_policy(Policy::default());
+    cluster.write_to(&hot, 240);
+    let after = cluster.holders();
+    assert!(cluster.most_held_of(&hot) <= 3, "{} of 12", cluster.most_held_of(&hot));
+    assert_eq!(BTreeSet::from_iter(&after), BTreeSet::from_iter(&before));
+    cluster.write_to(&hot, 180);
+    assert_eq!(cluster.holders(), after);
 }

@@ -365,7 +365,7 @@ impl<C: Command> Admission<C> {
             self.rooms.refuses(shard, stamp.slot, command.bytes()) && node.may_serve(shard)
         });
         if lacks_room && !may_have_run(&stamp, adding) && !adding.is_some_and(C::is_judged_by_effects) {
-            self.meter.note(shard, &Outcome::NoRoom, Some(true), Time::ZERO, Time::ZERO);
+            self.meter.note(shard, &Outcome::NoRoom, Some(true), Time::ZERO, Time::ZERO, 0);
             return self.give(link, id, 0, queued, Verdict::NoRoom);
         }
         let is_shard_full = shard.is_some_and(|shard| self.rooms.is_full(shard));
@@ -414,8 +414,9 @@ impl<C: Command> Admission<C> {
         cookie: Cookie,
         outcome: Outcome<Verdict>,
     ) {
-        let Started { link, id, shard, may_write, arrived, arrival, queued, age, .. } = self.end(cookie);
-        self.meter.note(shard, &outcome, may_write, node.now().saturating_sub(arrived), age);
+        let Started { link, id, shard, may_write, arrived, arrival, queued, age, bytes, .. } =
+            self.end(cookie);
+        self.meter.note(shard, &outcome, may_write, node.now().saturating_sub(arrived), age, bytes);
         let verdict = match outcome {
             Outcome::Done(verdict) => verdict,
             Outcome::Moved { slot, .. } => {

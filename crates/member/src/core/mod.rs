@@ -33,7 +33,7 @@ use ebb_gateway::wire::{Answer, Forward};
 use ebb_protocol::backup::{Hold, ShardCut};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
-use ebb_protocol::format::Features;
+use ebb_protocol::format::{Feature, Features};
 use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::read_back::{ReadBackOrder, ReadBackReport};
 use ebb_protocol::waits::Load;
@@ -55,6 +55,8 @@ use self::ticker::Ticker;
 /// A size is reported again once it has changed by one part in this many.
 const SIZE_PRECISION: u64 = 64;
 const SURVEY_GAP_PER_REPLICA: Duration = Duration::from_micros(250);
+/// What a request costs changes slowly, and only its mean is used.
+const COSTS_INTERVAL: Duration = Duration::from_secs(3);
 
 impl MemberStore for MemoryStore {
     fn order_read_back(&mut self, order: ReadBackOrder) {
@@ -133,6 +135,7 @@ pub struct Core<S, C: Command> {
     reported_commits: Option<BTreeMap<ShardId, Position>>,
     map_version: u64,
     next_survey: Time,
+    costs_due: Time,
     pace: Pace,
     removal: Removal,
     sync_cycle: SyncCycle,
@@ -152,6 +155,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             reported_commits: None,
             map_version: 0,
             next_survey: Time::ZERO,
+            costs_due: Time::ZERO,
             pace: Pace::default(),
             removal,
             sync_cycle: SyncCycle::default(),
@@ -194,6 +198,16 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             commits: Vec::from_iter(self.node.commits().all().clone()),
             commits_lag: false,
         })
+    }
+
+    /// Due after each heartbeat.
+    pub fn costs(&mut self) -> Option<Report> {
+        if self.node.now() < self.costs_due {
+            return None;
+        }
+        self.costs_due = self.node.now() + COSTS_INTERVAL;
+        let costs = self.admission.meter.take_costs();
+        (!costs.is_empty() && self.node.features().has(Feature::ShardCosts)).then_some(Report::Costs(costs))
     }
 
     pub fn heartbeat(&mut self, Measured { disk, load, has_leader }: Measured) -> Report {

@@ -57,6 +57,7 @@ impl Process {
         let has_leader = env.now < self.heard_leader_at + COMMITS_LAG_AFTER;
         let heartbeat = self.node.heartbeat(Measured { disk, load: Load::default(), has_leader });
         self.report(heartbeat, env);
+        self.node.costs().into_iter().for_each(|costs| self.report(costs, env));
     }
 }
 

@@ -5,6 +5,7 @@ use ebb_protocol::capacity::{Grain, Holder, LOG_RESERVE_BYTES, Usage, spread};
 
 use super::*;
 
+mod costs;
 mod sets;
 
 const MIB: u64 = 1 << 20;
@@ -249,39 +250,6 @@ fn primaries_share_skewed_requests_evenly_and_then_stay() {
         }
         assert!(worst_before > 1.25 && worst < 1.25, "{members} members: {worst_before:.2}, then {worst:.2}");
         assert_eq!(moved, 0, "primaries moved back");
-    }
-}
-
-/// An open bug: a member shares its shards with only four others, and no data moves to relieve them.
-#[test]
-#[should_panic = "one of 15 members answers"]
-fn the_busiest_member_is_near_the_mean_if_no_key_forbids_that() {
-    use rand::{Rng, SeedableRng};
-    for (members, shards) in [(5, 64), (9, 128), (15, 256), (54, 512), (90, 1024)] {
-        let (sites, by_count) = even_cluster(members, 5, shards);
-        for hottest in [0.2, 0.5, 0.8] {
-            let busiest = |seed| {
-                let mut random = rand::rngs::StdRng::seed_from_u64(seed);
-                // Zipf's law, but that no key has much over `hottest` of a member's share.
-                let rate = |rank| (1e5 / f64::from(rank)).min(hottest * 1e6 / members as f64) as u64;
-                let mut items = Vec::from_iter(
-                    by_count.iter().map(|home| Item { incumbents: vec![home[0]], ..item(10, home) }),
-                );
-                (1..100_000).for_each(|rank| items[random.random_range(0..shards)].requests += rate(rank));
-                let mut loads = vec![0; members];
-                primaries::choose(&sites, &items)
-                    .iter()
-                    .zip(&items)
-                    .for_each(|(home, it)| loads[home[0]] += it.requests);
-                let least = items
-                    .iter()
-                    .map(|it| it.requests)
-                    .fold(loads.iter().sum::<u64>() / members as u64, u64::max);
-                loads.into_iter().max().unwrap() as f64 / least as f64
-            };
-            let worst = (0..20).map(busiest).fold(0.0, f64::max);
-            assert!(worst <= 1.2, "one of {members} members answers {worst:.2} times its share");
-        }
     }
 }
 

@@ -1,0 +1,150 @@
+//! Balancing by what requests cost, with swaps of hot shards for cold ones.
+
+use ebb_protocol::cost::{Cost, Costs};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const SHAPES: [(usize, usize); 5] = [(5, 64), (9, 128), (15, 256), (54, 512), (90, 1024)];
+
+/// Each shard's requests, and the cost of one.
+type Demand = Vec<(u64, Cost)>;
+
+fn items(homes: &[Vec<usize>], demand: &Demand) -> Vec<Item> {
+    let one = |(home, &(requests, cost)): (&Vec<usize>, _)| Item {
+        requests,
+        cost,
+        incumbents: vec![home[0]],
+        ..item(10, home)
+    };
+    homes.iter().zip(demand).map(one).collect()
+}
+
+fn review(sites: &[Site], homes: &[Vec<usize>], demand: &Demand, may_move: bool) -> Vec<Vec<usize>> {
+    let items = items(homes, demand);
+    let busy = if may_move { busy_sites(sites, &items) } else { Vec::new() };
+    let mut reassignment = Reassignment::new(sites, items);
+    reassignment.relieve(&busy);
+    reassignment.finish()
+}
+
+fn settle(sites: &[Site], homes: &[Vec<usize>], demand: &Demand) -> Vec<Vec<usize>> {
+    (0..5).fold(homes.to_vec(), |homes, _| review(sites, &homes, demand, true))
+}
+
+/// Over the mean, or over the costliest shard if that is more.
+fn busiest(sites: &[Site], homes: &[Vec<usize>], demand: &Demand) -> f64 {
+    let mut loads = vec![0.0; sites.len()];
+    for (home, &(requests, cost)) in homes.iter().zip(demand) {
+        loads[home[0]] += requests as f64 * cost.leading;
+        home.iter().for_each(|site| loads[*site] += requests as f64 * cost.holding);
+    }
+    let shards = demand.iter().map(|(requests, cost)| *requests as f64 * (cost.leading + cost.holding));
+    let least = shards.fold(loads.iter().sum::<f64>() / sites.len() as f64, f64::max);
+    loads.into_iter().fold(0.0, f64::max) / least
+}
+
+/// Zipf's law, but that no key has much over `hottest` of a member's share.
+fn skewed(seed: u64, (members, shards): (usize, usize), hottest: f64, cost: Cost) -> Demand {
+    let (mut random, mut demand) = (StdRng::seed_from_u64(seed), vec![(0, cost); shards]);
+    let rate = |rank| (1e5 / f64::from(rank)).min(hottest * 1e6 / members as f64) as u64;
+    (1..100_000).for_each(|rank| demand[random.random_range(0..shards)].0 += rate(rank));
+    demand
+}
+
+fn sets(homes: &[Vec<usize>]) -> Vec<BTreeSet<usize>> {
+    homes.iter().map(|home| home.iter().copied().collect()).collect()
+}
+
+fn small_write() -> Cost {
+    Costs::of_one(true, 300, 5).mean()
+}
+
+#[test]
+fn the_busiest_member_is_near_the_mean_if_no_key_forbids_that() {
+    for (shape @ (members, shards), cost) in
+        SHAPES.into_iter().flat_map(|shape| [(shape, Cost::default()), (shape, small_write())])
+    {
+        let (sites, by_count) = even_cluster(members, 5, shards);
+        for hottest in [0.2, 0.5, 0.8] {
+            let (mut before, mut after, mut moved) = (0.0f64, 0.0f64, 0);
+            for seed in 0..20 {
+                let demand = skewed(seed, shape, hottest, cost);
+                let led = review(&sites, &by_count, &demand, false);
+                let homes = settle(&sites, &led, &demand);
+                before = before.max(busiest(&sites, &led, &demand));
+                after = after.max(busiest(&sites, &homes, &demand));
+                moved =
+                    moved.max(sets(&led).iter().zip(sets(&homes)).filter(|(old, new)| *old != new).count());
+                let (mut old, mut new) = (sets(&by_count), sets(&homes));
+                old.sort();
+                new.sort();
+                assert_eq!(old, new, "every set has as many shards as before");
+            }
+            println!(
+                "{shape:?}, {hottest}, {cost:?}: {before:.2}, then {after:.2}, with {moved} shards moved"
+            );
+            assert!(after <= 1.2, "one of {members} members bears {after:.2} times its share");
+        }
+    }
+}
+
+#[test]
+fn noise_in_a_steady_load_moves_no_shard_back() {
+    for (shape @ (members, shards), seed) in
+        SHAPES.into_iter().flat_map(|it| (0..10).map(move |seed| (it, seed)))
+    {
+        let (sites, mut homes) = even_cluster(members, 5, shards);
+        let (rates, mut random) = (skewed(seed, shape, 2.0, small_write()), StdRng::seed_from_u64(seed));
+        let (mut left, mut last_move) = (BTreeSet::new(), 0);
+        for round in 0..20 {
+            let count = |rate: f64| rate + random.random_range(-1.7..1.7) * rate.sqrt();
+            let counts = rates.iter().map(|(rate, _)| *rate as f64).map(count);
+            let demand = counts.map(|count| (count as u64, small_write())).collect();
+            let next = review(&sites, &homes, &demand, true);
+            for (shard, (old, new)) in sets(&homes).into_iter().zip(sets(&next)).enumerate() {
+                if old != new {
+                    assert!(!left.contains(&(shard, new)), "{shape:?}, seed {seed}: shard {shard} went back");
+                    left.insert((shard, old));
+                    last_move = round;
+                }
+            }
+            homes = next;
+        }
+        assert!(last_move < 15, "{shape:?}, seed {seed}: shards still move");
+    }
+}
+
+#[test]
+fn large_writes_outweigh_as_many_small_reads() {
+    let (sites, homes) = even_cluster(15, 5, 256);
+    let mut demand = vec![(2000, Cost::default()); 256];
+    let on_the_first = (0..256).filter(|shard| homes[*shard].contains(&0));
+    on_the_first.take(10).for_each(|shard| demand[shard].1 = Costs::of_one(true, 32 << 10, 5).mean());
+    assert!(busiest(&sites, &review(&sites, &homes, &demand, false), &demand) > 1.5);
+    assert!(busiest(&sites, &settle(&sites, &homes, &demand), &demand) <= 1.2);
+}
+
+#[test]
+fn a_lone_hot_shard_and_rare_huge_writes_move_no_data() {
+    let (sites, homes) = even_cluster(15, 5, 256);
+    let mut lone = vec![(100, small_write()); 256];
+    lone[7].0 = 1_000_000;
+    let mut random = StdRng::seed_from_u64(1);
+    let mut rare = vec![(0, Costs::of_one(true, 1 << 20, 5).mean()); 256];
+    (0..500).for_each(|_| rare[random.random_range(0..256)].0 += 1);
+    for demand in [lone, rare] {
+        assert_eq!(sets(&settle(&sites, &homes, &demand)), sets(&homes));
+    }
+}
+
+#[test]
+fn no_shard_is_swapped_onto_a_full_disk() {
+    let (mut sites, homes) = even_cluster(15, 5, 256);
+    let mut demand = vec![(100, small_write()); 256];
+    (0..256).filter(|shard| homes[*shard].contains(&0)).for_each(|shard| demand[shard].0 = 10_000);
+    assert_ne!(sets(&settle(&sites, &homes, &demand)), sets(&homes));
+    sites.iter_mut().for_each(|site| site.volume_size = 550 * MIB);
+    assert_eq!(sets(&settle(&sites, &homes, &demand)), sets(&homes));
+}
