@@ -345,6 +345,7 @@ impl Objects {
             turn: self.step_of(name).map(|(rollout, step)| step.turn(self.summary_of(rollout))),
             hosts_to_free: Vec::new(),
             demands: self.demands_of(name),
+            logins: self.secrets.get(name).map(Secret::logins).unwrap_or_default(),
             cluster,
         }
     }
@@ -395,6 +396,8 @@ pub struct Snapshot {
     pub hosts_to_free: Vec<String>,
     #[serde(skip)]
     pub demands: Demands,
+    #[serde(skip)]
+    pub logins: crate::Logins,
 }
 
 impl Snapshot {

@@ -63,6 +63,9 @@ pub enum Action {
     Schema,
     /// Print the script that completes ebb's commands in a shell
     Completions { shell: clap_complete::Shell },
+    /// Write the manual pages into a folder, for packages
+    #[command(hide = true)]
+    ManPages { folder: PathBuf },
     /// What `ebb up` and the agents start
     #[command(hide = true)]
     Internal { role: Role, path: PathBuf },

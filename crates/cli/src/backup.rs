@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use ebb_api::words::{bytes, count};
+use ebb_api::words::{bytes, count, list};
 use ebb_api::{
-    BackupOutcome, BackupRequest, Client, ClusterSpec, Command, Error, ErrorKind, Home, Manifest, Restore,
-    Size, validate_name,
+    BackupOutcome, BackupRequest, Client, ClusterSpec, Command, Error, ErrorKind, Home, Logins, Manifest,
+    Restore, Size, validate_name,
 };
 use ebb_backup::format::Moment;
 use ebb_backup::{Archive, Catalog, Found, Span};
@@ -61,6 +61,9 @@ pub struct RestoreOptions {
     /// [default: as many as the cluster that was backed up]
     #[arg(long, value_name = "N")]
     members: Option<u32>,
+    /// Bring the users too, with the rights and passwords that the backup last saw
+    #[arg(long)]
+    with_users: bool,
     #[command(flatten)]
     mode: DryRun,
 }
@@ -173,7 +176,7 @@ async fn create(
 }
 
 pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -> Result<()> {
-    let RestoreOptions { name, from, at, members, mode } = options;
+    let RestoreOptions { name, from, at, members, with_users, mode } = options;
     validate_name("cluster", &name)?;
     let nothing = || {
         let when = at.map_or(String::new(), |at| format!(" from {at} or before"));
@@ -186,7 +189,11 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
     let hosts = client.hosts().await?;
     let zones =
         BTreeSet::from_iter(hosts.iter().filter(|it| it.ready && !it.retiring).map(|it| &it.zone)).len();
-    let (spec, labels) = parse_spec(&spec)?;
+    let Settings { spec, labels, .. } = parse_settings(&spec)?;
+    // An earlier instant's would bring back users and passwords that have been revoked since.
+    let mut users = parse_settings(&catalog.last.spec)?.users;
+    let users_left = if with_users { Logins::new() } else { std::mem::take(&mut users) };
+    let left_behind = left_behind(&spec, &users_left);
     let mut manifest = Box::new(Manifest::new(name, fitted(spec, members, zones as u32, bytes)));
     manifest.metadata.labels = labels;
     archive.sync().await?;
@@ -200,7 +207,7 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
         bytes,
     };
     let outcome = match archive.still_keeps(cut.step).await {
-        Ok(true) => client.command(Command::Restore { manifest, restore }, mode.dry_run).await,
+        Ok(true) => client.command(Command::Restore { manifest, restore, users }, mode.dry_run).await,
         Ok(false) => Err(nothing()),
         Err(error) => Err(Error::failed(error.to_string())),
     };
@@ -211,14 +218,16 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
             .await
             .unwrap_or_else(|error| output::note(&format!("warning: {error}")));
     }
-    outcome::show(outcome?, format)
+    let mut outcome = outcome?;
+    outcome.messages.push(format!("Left behind: {}.", left_behind.join("; ")));
+    outcome::show(outcome, format)
 }
 
 /// Keeps the cut from being pruned. A store that may only be read will do, unless the cut is about to go.
 async fn hold(archive: &Archive, catalog: &Catalog, cut: Moment) -> Result<Option<u64>> {
     let id = rand::random_range(1..1 << 53);
     let Err(error) = archive.hold(cut.step, id).await else { return Ok(Some(id)) };
-    let keep = parse_spec(&catalog.last.spec)?.0.backup.map(|it| it.keep.0);
+    let keep = parse_settings(&catalog.last.spec)?.spec.backup.map(|it| it.keep.0);
     if keep.is_some_and(|keep| catalog.life_left(cut, keep) < UNHELD_RESTORE_TAKES) {
         tokio::time::sleep(WRITER_SHOWS_WITHIN).await;
         if archive.head().await.is_ok_and(|head| head != catalog.head) {
@@ -233,11 +242,36 @@ async fn hold(archive: &Archive, catalog: &Catalog, cut: Moment) -> Result<Optio
     Ok(None)
 }
 
-/// A step has the cluster's labels among the keys of its spec.
-fn parse_spec(json: &str) -> Result<(ClusterSpec, BTreeMap<String, String>)> {
+struct Settings {
+    spec: ClusterSpec,
+    labels: BTreeMap<String, String>,
+    users: Logins,
+}
+
+/// A step has the cluster's labels and users among the keys of its spec.
+fn parse_settings(json: &str) -> Result<Settings> {
     let mut spec: serde_json::Map<_, _> = serde_json::from_str(json)?;
-    let labels = spec.remove("labels").map(serde_json::from_value).transpose()?;
-    Ok((serde_json::from_value(spec.into())?, labels.unwrap_or_default()))
+    let labels = spec.remove("labels").map(serde_json::from_value).transpose()?.unwrap_or_default();
+    let users = spec.remove("users").map(serde_json::from_value).transpose()?.unwrap_or_default();
+    Ok(Settings { spec: serde_json::from_value(spec.into())?, labels, users })
+}
+
+/// What the old cluster had, and the new one won't.
+fn left_behind(old: &ClusterSpec, users: &Logins) -> Vec<String> {
+    let keys = [
+        ("backup", old.backup.is_some()),
+        ("deletionProtection", old.deletion_protection),
+        ("minMembers", old.min_members.is_some()),
+        ("autoscale", old.autoscale.is_some()),
+        ("zones", old.zones.is_some()),
+        ("hostSelector", !old.host_selector.is_empty()),
+        ("shards", old.shards.is_some()),
+    ];
+    let keys = Vec::from_iter(keys.into_iter().filter_map(|(key, was_set)| was_set.then_some(key)));
+    let keys = (!keys.is_empty()).then(|| format!("the spec's {}", list(keys)));
+    let users =
+        (!users.is_empty()).then(|| format!("the users {} (--with-users brings them)", list(users.keys())));
+    keys.into_iter().chain(users).chain(["the password of default, and any gateway tokens".into()]).collect()
 }
 
 /// The old cluster's spec, without what tied it to its hosts, its size and its backups.

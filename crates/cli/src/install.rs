@@ -11,6 +11,9 @@ use crate::view::units::{count, some_of};
 
 pub fn run(home: &Home, action: Install, format: Format) -> Result<()> {
     let installation = Installation::current(home)?;
+    if matches!(&action, Install::Up(options) if options.foreground) {
+        return installation.supervise().map(drop);
+    }
     if let Install::Up(_) | Install::Agent(_) = action {
         installation.defer_to_its_own_program(matches!(&action, Install::Up(it) if it.convert))?;
     }

@@ -82,6 +82,7 @@ pub fn main() -> ExitCode {
         Action::Demo(options) => block_on(demo::run(options, format)),
         Action::Schema => Format::Json.print(&ebb_api::json_schema(), |_| String::new()),
         Action::Completions { shell } => completions(shell),
+        Action::ManPages { folder } => clap_mangen::generate_to(Cli::command(), folder).map_err(Into::into),
     };
     result.map_or_else(|error| report(&error), |()| ExitCode::SUCCESS)
 }

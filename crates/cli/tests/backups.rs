@@ -256,6 +256,39 @@ fn a_restore_has_the_spec_of_its_instant() {
 }
 
 #[test]
+fn a_restore_brings_the_latest_users_if_asked_and_says_what_it_leaves_behind() {
+    let (ebb, (_folder, url)) = (Ebb::up_with("a=1,b=1,c=1"), place());
+    ebb.create("db", &format!("{SMALL}, shards: 2, deletionProtection: true, backup: {{to: '{url}'}}"));
+    let url_of =
+        |line: &str| ebb.ok(line).split_whitespace().find(|it| it.contains("://")).unwrap().to_owned();
+    let (leaked, _) = (url_of("user add db reports --read-only"), url_of("user add db departed"));
+    set(&mut client(&ebb, "db"), 0..1, |_| "value".into());
+    // A step that was under way has the users before.
+    let (_, at) = (backed_up(&ebb), backed_up(&ebb));
+    ebb.ok("user remove db departed");
+    let current = url_of("user rotate db reports");
+    let _ = (backed_up(&ebb), backed_up(&ebb));
+
+    let plan = ebb.ok(&format!("restore copy --from {url} --at {at} --dry-run"));
+    assert!(plan.contains("backup, deletionProtection, shards; the users reports ("), "{plan}");
+    let plan = ebb.json(&format!("restore copy --from {url} --dry-run"));
+    assert!(plan["clusters"][0]["etaSeconds"].as_f64().unwrap() > 0.0, "{plan}");
+
+    restore(&ebb, "copy", &format!("{url} --at {at} --with-users"));
+    let users = ebb.ok("user list copy");
+    assert!(users.contains("reports") && !users.contains("departed"), "{users}");
+    let mut connection = client(&ebb, "copy");
+    let mut log_in = |url: &str| {
+        let password = url.rsplit_once('@').unwrap().0.rsplit_once(':').unwrap().1;
+        connection.call(&["AUTH", "proxy", password]).unwrap()
+    };
+    assert!(matches!(log_in(&leaked), Value::Error(_)));
+    assert!(!matches!(log_in(&current), Value::Error(_)));
+    assert!(!matches!(connection.call(&["GET", "key0"]).unwrap(), Value::Error(_)));
+    assert!(format!("{:?}", connection.call(&["SET", "key0", "other"]).unwrap()).contains("NOPERM"));
+}
+
+#[test]
 fn log_that_a_backup_missed_shows_as_a_gap() {
     let (ebb, (folder, url)) = (Ebb::up_with("a=1,b=1,c=1"), place());
     ebb.create("db", &format!("{SMALL}, shards: 1, backup: {{to: '{url}'}}"));

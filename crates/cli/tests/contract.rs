@@ -248,3 +248,25 @@ fn bash_accepts_the_completions() {
     let outcome = Outcome::from(Command::new("bash").arg(folder.path().join("script")).output().unwrap());
     assert_eq!(outcome.exited(0, "completions").stdout.trim(), "--dry-run");
 }
+
+#[test]
+fn the_debian_package_has_a_program_that_runs_its_units_and_its_manual() {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |command: &mut Command| Outcome::from(command.output().unwrap()).exited(0, "packaging").stdout;
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/build-deb");
+    let package = run(Command::new(script).arg(env!("CARGO_BIN_EXE_ebb")).arg(folder.path()));
+    run(Command::new("dpkg-deb").args(["--extract", package.trim()]).arg(folder.path()));
+    for file in ["man/man1/ebb.1.gz", "man/man1/ebb-scale.1.gz", "bash-completion/completions/ebb"] {
+        assert!(folder.path().join("usr/share").join(file).exists(), "{file}");
+    }
+    let flags = std::fs::read_to_string(folder.path().join("etc/default/ebb")).unwrap();
+    for service in ["control", "agent", "gateway"] {
+        let unit = folder.path().join(format!("lib/systemd/system/ebb-{service}.service"));
+        let unit = std::fs::read_to_string(unit).unwrap();
+        let line = unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/bin/ebb ")).unwrap();
+        let (command, variable) = line.split_once(" $").unwrap();
+        let example = flags.lines().find_map(|it| it.strip_prefix(&format!("#{variable}="))).unwrap();
+        let words = command.split(' ').chain(example.trim_matches('"').split(' '));
+        run(Command::new(folder.path().join("usr/bin/ebb")).args(words).arg("--help"));
+    }
+}

@@ -12,6 +12,7 @@ mod join;
 mod kubectl;
 mod options;
 mod recovery;
+mod supervise;
 mod up;
 
 use std::io::{ErrorKind, Read, Write};

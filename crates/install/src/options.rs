@@ -48,6 +48,9 @@ pub struct UpOptions {
     /// With --convert, neither wait for these hosts nor believe their records
     #[arg(long, value_name = "HOST,...", value_delimiter = ',', requires = "convert")]
     pub without: Vec<String>,
+    /// Stay in the foreground, as a service does, and start again whatever dies. Not remembered
+    #[arg(long, conflicts_with_all = ["recover_controllers", "from_copy", "convert"])]
+    pub foreground: bool,
 }
 
 impl UpOptions {

@@ -71,6 +71,9 @@ pub enum Feature {
 
     /// Members report what each shard's requests cost.
     ShardCosts,
+
+    /// A backup has the names, rights and password hashes of the cluster's users.
+    UsersInBackups,
 }
 
 impl Feature {

@@ -130,7 +130,7 @@ impl Command {
                 Need::new(Entrust, "backup create").on(cluster).of(shown(to))
             }
             // It reads any cluster's backup, with the hosts' credentials.
-            Command::Restore { manifest, restore } => Need::new(Entrust, "restore").of(format!(
+            Command::Restore { manifest, restore, .. } => Need::new(Entrust, "restore").of(format!(
                 "{} from {}",
                 manifest.metadata.name,
                 shown(&restore.from)

@@ -1,7 +1,8 @@
 //! The users of a cluster's data, as they are asked for and listed.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 
+use ebb_protocol::users::Verifier;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -27,4 +28,14 @@ pub struct UserRow {
     pub old_password_until: Option<Timestamp>,
     /// The open connections that logged in with one.
     pub old_password_clients: Vec<SocketAddr>,
+}
+
+/// What a backup keeps of a cluster's users, by name.
+pub type Logins = BTreeMap<String, Login>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Login {
+    pub read_only: bool,
+    pub verifier: Verifier,
 }

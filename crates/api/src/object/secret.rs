@@ -5,7 +5,7 @@ use std::fmt;
 use ebb_protocol::users::{DEFAULT_USER, Users};
 use serde::{Deserialize, Serialize};
 
-use crate::RootKey;
+use crate::{Login, Logins, RootKey};
 
 /// Hosts keep it, so only a control machine can get a password out of it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -51,6 +51,16 @@ impl Secret {
         if let Some(password) = &self.plain_password {
             *self = Secret::new(password, self.peer_key.clone(), key);
         }
+    }
+
+    /// All but `default`, whose password each installation must be able to decrypt.
+    pub fn logins(&self) -> Logins {
+        let users = self.users.by_name.iter().filter(|(name, _)| *name != DEFAULT_USER);
+        users
+            .map(|(name, it)| {
+                (name.clone(), Login { read_only: it.read_only, verifier: it.verifier.clone() })
+            })
+            .collect()
     }
 
     pub fn default_password(&self, key: &RootKey) -> Option<String> {

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ebb_api::{BACKUP_IS_LATE_AFTER, BackupOutcome, BackupStatus, Cluster, Requests, Write};
+use ebb_api::{BACKUP_IS_LATE_AFTER, BackupOutcome, BackupStatus, Cluster, Requests, Snapshot, Write};
 use ebb_backup::wire::Ask;
 use ebb_backup::{Claim, Error, Members, Observed, Schedule, Stepped, Wish, Writer};
+use ebb_protocol::format::{Feature, Features};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -72,7 +73,7 @@ impl Job {
         let mut waiters = Vec::new();
         loop {
             let snapshot = self.link.snapshots.borrow().clone();
-            let Some(wish) = self.wish(&snapshot.cluster) else { return };
+            let Some(wish) = self.wish(&snapshot) else { return };
             waiters.extend((0..arrivals.len()).filter_map(|_| arrivals.try_recv().ok()));
             let (began, latest) = (Instant::now(), self.status.borrow().latest);
             let patience = if self.store_fails_since.is_some() { Duration::ZERO } else { catch_up::PATIENCE };
@@ -126,11 +127,14 @@ impl Job {
         }
     }
 
-    fn wish(&self, cluster: &Cluster) -> Option<Wish> {
+    fn wish(&self, Snapshot { cluster, logins, .. }: &Snapshot) -> Option<Wish> {
         let own = cluster.spec.backup.as_ref().filter(|it| it.to.trim_end_matches('/') == self.to);
         let mut spec = serde_json::json!(cluster.spec);
         if !cluster.metadata.labels.is_empty() {
             spec["labels"] = serde_json::json!(cluster.metadata.labels);
+        }
+        if !logins.is_empty() && Features::of_process().has(Feature::UsersInBackups) {
+            spec["users"] = serde_json::json!(logins);
         }
         wanted(cluster).contains(&Work::Backup(self.to.clone())).then(|| Wish {
             spec: spec.to_string(),

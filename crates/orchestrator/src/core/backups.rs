@@ -1,16 +1,24 @@
 //! Records `ebb backup create` and `ebb restore`, which the operator carries out.
 
+use std::collections::BTreeSet;
+
 use ebb_api::{
-    BackupOutcome, BackupRequest, Cluster, Error, Manifest, Outcome, RecordKey, RequestRecord, Restore,
-    Result, Subject,
+    BackupOutcome, BackupRequest, Cluster, Error, Logins, Manifest, Outcome, RecordKey, RequestRecord,
+    Restore, Result, Subject,
 };
-use ebb_protocol::ClusterId;
 use ebb_protocol::backup::Location;
+use ebb_protocol::{COPIES, ClusterId};
 use rand::Rng;
 
 use super::commands::{judged, said};
 use super::{Transaction, specs::Asker};
 use crate::lookup;
+
+/// How quickly a restore's rows go into a member, and into all those of one machine, if the bucket keeps up.
+/// `journal/restore-through-the-log.md` has the measurements.
+const RESTORED_BY_A_MEMBER: f64 = 70e6;
+const RESTORED_BY_A_MACHINE: f64 = 700e6;
+const SECONDS_TO_CREATE: f64 = 2.0;
 
 impl Transaction<'_> {
     pub(super) fn back_up(
@@ -82,6 +90,7 @@ impl Transaction<'_> {
         &mut self,
         mut manifest: Manifest,
         restore: Restore,
+        users: Logins,
         asker: Asker,
     ) -> Result<Outcome> {
         let name = manifest.metadata.name.clone();
@@ -97,6 +106,16 @@ impl Transaction<'_> {
         let mut preview = self.apply_with(manifest, Some(restore.clone()), None, asker)?;
         let mut cluster = self.objects().clusters[&name].clone();
         preview.changes.push(format!("data: {} as of {}", restore.from, restore.at));
+        let hosts = preview.joining.iter().filter_map(|it| self.objects().hosts.get(&it.host));
+        let machines = BTreeSet::from_iter(hosts.map(|host| host.ip)).len().max(1) as f64;
+        let rate =
+            (RESTORED_BY_A_MEMBER * f64::from(cluster.spec.members)).min(RESTORED_BY_A_MACHINE * machines);
+        preview.bytes_to_move = restore.bytes.saturating_mul(COPIES as u64);
+        preview.eta_seconds = Some(SECONDS_TO_CREATE + preview.bytes_to_move as f64 / rate);
+        if !users.is_empty() {
+            preview.changes.push(format!("users: {}", ebb_api::words::list(users.keys())));
+            self.restore_users(&name, users)?;
+        }
         cluster.requests.latest.what = format!("restore from {} as of {}", restore.from, restore.at);
         self.put_cluster(cluster);
         Ok(judged(vec![preview]))

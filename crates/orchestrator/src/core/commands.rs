@@ -143,7 +143,9 @@ impl Transaction<'_> {
             Command::Replace { cluster, members } => judged(vec![self.replace(&cluster, &members, asker)?]),
             Command::BackUp { cluster, to, take_over } => self.back_up(&cluster, to, take_over, by)?,
             Command::DisownBackups { cluster } => self.disown_backups(&cluster)?,
-            Command::Restore { manifest, restore } => self.restore(*manifest, restore, asker)?,
+            Command::Restore { manifest, restore, users } => {
+                self.restore(*manifest, restore, users, asker)?
+            }
             Command::Cancel { cluster } => self.cancel_everything(&cluster, asker)?,
             Command::Pause { cluster, paused } => self.pause(&cluster, paused, by)?,
             Command::Retire { hosts, undo } => self.retire(&hosts, undo, dry_run, asker)?,

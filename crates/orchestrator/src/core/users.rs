@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ebb_api::{
-    Change, Cluster, Error, Outcome, RequestRecord, Result, Secret, Subject, UserChange, validate_name,
+    Change, Cluster, Error, Login, Logins, Outcome, RequestRecord, Result, Secret, Subject, UserChange,
+    validate_name,
 };
 use ebb_protocol::ClusterId;
 use ebb_protocol::users::{DEFAULT_USER, GATEWAY_USER, PROXY_USER, User, Users, Verifier};
@@ -75,6 +76,21 @@ impl Transaction<'_> {
         self.put_users(cluster, secret);
         let message = if dry_run { format!("would {to_do} {whom}") } else { format!("{done} {whom}") };
         Ok(Outcome { secret: url.filter(|_| !dry_run), ..said(message) })
+    }
+
+    /// For a cluster that has just been created.
+    pub(super) fn restore_users(&mut self, cluster: &str, logins: Logins) -> Result<()> {
+        let mut secret = self.objects().secrets[cluster].clone();
+        for (name, Login { read_only, verifier }) in logins {
+            validate_name("user", &name)?;
+            add(
+                Arc::make_mut(&mut secret.users.by_name),
+                &name,
+                User { read_only, verifier, ..User::default() },
+            )?;
+        }
+        self.put_secret(cluster, secret);
+        Ok(())
     }
 
     /// Not in a store that may be old, whose other users would then pass for the latest.

@@ -322,8 +322,11 @@ fn a_restore_may_fill_only_disks_that_no_other_cluster_uses() {
         let spec = ClusterSpec { coordinators: 3, volume_size: Size(200 * GIB), ..ClusterSpec::new(3) };
         let (cluster, at, bytes) = (Default::default(), fleet.story.now.wall, gibibytes * GIB);
         let restore = Restore { from: "file:///backups".into(), cluster, step: 1, at, hold: None, bytes };
-        let outcome =
-            fleet.story.command(Command::Restore { manifest: Manifest::new("db", spec).into(), restore });
+        let outcome = fleet.story.command(Command::Restore {
+            manifest: Manifest::new("db", spec).into(),
+            restore,
+            users: [].into(),
+        });
         assert_eq!(outcome.is_ok(), fits, "{gibibytes} GiB: {outcome:?}");
     }
 }

@@ -140,7 +140,11 @@ fn an_unfinished_restore_fails_for_good() {
     let (from, cluster, at) = ("file:///backups".into(), Default::default(), story.now.wall);
     let restore = Restore { from, cluster, step: 1, at, hold: None, bytes: 0 };
     story
-        .command(Command::Restore { manifest: Manifest::new("db", ClusterSpec::new(5)).into(), restore })
+        .command(Command::Restore {
+            manifest: Manifest::new("db", ClusterSpec::new(5)).into(),
+            restore,
+            users: [].into(),
+        })
         .unwrap();
     let disks = story.objects().clone();
 
