@@ -65,12 +65,10 @@ fn a_new_agent_takes_over_running_members_and_restarts_them_without_the_orchestr
 fn up_in_the_foreground_starts_again_whatever_dies() {
     let ebb = Ebb::new();
     let _service = support::Tool(ebb.command("up --hosts none --foreground").spawn().unwrap());
-    let answers = || eventually("the orchestrator", || (ebb.run("get hosts").code == 0).then_some(()));
+    let answers = || eventually("the orchestrator", || (ebb.run("get hosts").code == Some(0)).then_some(()));
     answers();
     for _ in 0..2 {
-        let killed = ebb.processes();
-        killed.iter().for_each(|pid| signal(*pid, Signal::KILL));
-        eventually("new processes", || ebb.processes().iter().any(|it| !killed.contains(it)).then_some(()));
+        ebb.ok("chaos kill orchestrator");
         answers();
     }
 }

@@ -1,24 +1,27 @@
 //! Moves data off sites that stay busy whoever leads their shards.
 //!
 //! A hot shard swaps replica sets with a cold one of about its size. So no set is added, and the bytes stay even. Each
-//! swap leaves all the sites that it touches well below the one that it relieves, so no later swap undoes it.
+//! swap lowers the whole layout's strain by more than chance could, so no later swap undoes it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::capacity::Limit;
 
-use super::catalog::{Set, only_in};
+use super::catalog::only_in;
 use super::reassign::ALLOWED_PERCENT;
 use super::scale::Scale;
 use super::{Layout, percent, primaries};
 
 /// In one plan, so that a load which is about to end costs few copies.
 const MOST_SWAPS: usize = 8;
-/// Of a busy site's shards, the costliest are tried.
-const TRIED_SHARDS: usize = 8;
-/// A swap must take this many percent off the busy site's load.
-const LEAST_GAIN_PERCENT: u64 = 4;
+/// A trial weighs every shard, and the leader answers nobody meanwhile. So a plan weighs about this many in all.
+const WEIGHED_SHARDS: usize = 100_000;
+/// Of a busy site's shards, the costliest are tried, each in the idlest sets.
+const TRIED_SHARDS: usize = 6;
+const TRIED_SETS: usize = 3;
+/// A swap must be worth this many percent of the busy site's load.
+const LEAST_RELIEF_PERCENT: u64 = 1;
 
 /// The layout's loads, with the best primaries.
 struct Weighed {
@@ -28,25 +31,23 @@ struct Weighed {
 }
 
 impl Weighed {
-    fn cost_to(&self, site: usize, item: usize) -> u64 {
-        self.scale.holding[item] + if self.primaries[item] == site { self.scale.leading[item] } else { 0 }
+    fn strain_of(&self, load: u64) -> f64 {
+        (load.saturating_sub(*self.scale.tolerated.end()) as f64).powi(2)
     }
 
-    /// The highest load in the two sets if their items swapped.
-    fn peak_after(&self, (hot, from): (usize, Set), (cold, to): (usize, Set)) -> u64 {
-        let Scale { leading, holding, .. } = &self.scale;
-        let mut loads = BTreeMap::from_iter(from.into_iter().chain(to).map(|site| (site, self.loads[site])));
-        for (item, set) in [(hot, from), (cold, to)] {
-            set.into_iter().for_each(|site| *loads.entry(site).or_default() -= self.cost_to(site, item));
-        }
-        for (item, set) in [(hot, to), (cold, from)] {
-            set.into_iter().for_each(|site| *loads.entry(site).or_default() += holding[item]);
-        }
-        for (item, set) in [(hot, to), (cold, from)] {
-            let primary = set.into_iter().min_by_key(|site| loads[site]).expect("a set has sites");
-            *loads.entry(primary).or_default() += leading[item];
-        }
-        loads.into_values().max().unwrap_or(0)
+    fn strain(&self) -> f64 {
+        self.loads.iter().map(|load| self.strain_of(*load)).sum()
+    }
+
+    fn is_relieved_in(&self, after: &Self, site: usize) -> bool {
+        let load = self.loads[site];
+        let least = (load * LEAST_RELIEF_PERCENT / 100).max(self.scale.noise / 2);
+        let worth = self.strain_of(load) - self.strain_of(load.saturating_sub(least));
+        after.loads[site] + least < load && after.strain() + worth < self.strain()
+    }
+
+    fn cost_to(&self, site: usize, item: usize) -> u64 {
+        self.scale.holding[item] + if self.primaries[item] == site { self.scale.leading[item] } else { 0 }
     }
 }
 
@@ -54,21 +55,24 @@ impl Layout<'_> {
     /// For a layout with every replica in place.
     pub(super) fn relieve(&mut self, sites: &[usize]) {
         self.limit = Limit::Admit;
+        let (mut trials, mut now) = (0..WEIGHED_SHARDS / self.items.len().max(1), self.weigh_requests());
+        let mut tried = BTreeSet::new();
         for _ in 0..MOST_SWAPS {
-            let weighed = self.weigh_requests();
-            let mut busy = weighed.scale.busy(&weighed.loads).into_iter().filter(|site| sites.contains(site));
-            let Some((hot, cold)) = busy.find_map(|site| self.best_swap(site, &weighed)) else { return };
-            let (from, to) = (self.items[hot].copyset(), self.items[cold].copyset());
-            let mut swapped = self.clone();
-            if !(swapped.try_put(hot, to) && swapped.try_put(cold, from)) {
-                return;
-            }
-            *self = swapped;
-            for (item, primary) in self.items.iter_mut().zip(weighed.primaries) {
-                item.incumbents = vec![primary];
-            }
-            self.items[hot].incumbents.clear();
-            self.items[cold].incumbents.clear();
+            let mut busy = now.scale.busy(&now.loads);
+            busy.retain(|site| sites.contains(site));
+            // The busy sites take turns, since the busiest may have one shard that is too hot for any.
+            let turns = (0..TRIED_SHARDS).flat_map(|rank| busy.iter().map(move |site| (rank, *site)));
+            let hot = turns.filter_map(|(rank, site)| Some((site, self.costliest(site, rank, &now)?)));
+            let hot = hot.filter(|(_, hot)| tried.insert(*hot));
+            let swaps =
+                hot.flat_map(|(site, hot)| self.partners(hot, site, &now).map(move |it| (site, hot, it)));
+            let found = trials.by_ref().zip(swaps).find_map(|(_, (site, hot, cold))| {
+                let swapped = self.swapped(hot, cold, &now)?;
+                let after = swapped.weigh_requests();
+                now.is_relieved_in(&after, site).then_some((swapped, after))
+            });
+            let Some(found) = found else { return };
+            (*self, now) = found;
         }
     }
 
@@ -78,35 +82,40 @@ impl Layout<'_> {
         Weighed { loads: scale.loads(primaries.iter().copied().map(Some)), scale, primaries }
     }
 
-    /// Of those that gain about as much, it is the one that copies least.
-    fn best_swap(&self, site: usize, weighed: &Weighed) -> Option<(usize, usize)> {
-        let least_gain = (weighed.loads[site] * LEAST_GAIN_PERCENT / 100).max(2 * weighed.scale.noise);
-        let mut costliest = Vec::from_iter(self.contents[site].iter().map(|(_, item)| *item));
-        costliest.sort_by_key(|item| Reverse(weighed.cost_to(site, *item)));
-        let swaps = costliest.into_iter().take(TRIED_SHARDS).flat_map(|hot| {
-            self.partners(hot, site, weighed).into_iter().filter_map(move |(to, cold)| {
-                let from = self.items[hot].copyset();
-                let gain = weighed.loads[site].saturating_sub(weighed.peak_after((hot, from), (cold, to)));
-                let copies = only_in(to, from).count();
-                (gain > least_gain)
-                    .then_some(((gain / least_gain.max(1), Reverse(copies), gain), (hot, cold)))
-            })
-        });
-        swaps.max().map(|(_, swap)| swap)
+    fn costliest(&self, site: usize, rank: usize, now: &Weighed) -> Option<usize> {
+        let mut items = Vec::from_iter(self.contents[site].iter().map(|(_, item)| *item));
+        items.sort_by_key(|item| Reverse(now.cost_to(site, *item)));
+        items.get(rank).copied()
     }
 
-    /// In each set that lacks the site, the coldest item that could swap with this one.
-    fn partners(&self, hot: usize, site: usize, weighed: &Weighed) -> BTreeMap<Set, usize> {
-        let cost = |item: usize| weighed.scale.leading[item] + weighed.scale.holding[item];
+    /// In the idlest sets that lack the site, the coldest items that could swap with this one.
+    fn partners(&self, hot: usize, site: usize, now: &Weighed) -> impl Iterator<Item = usize> + use<> {
+        let cost = |item: usize| now.scale.leading[item] + now.scale.holding[item];
         let mut coldest = BTreeMap::new();
         for (cold, item) in self.items.iter().enumerate() {
-            let to = item.copyset();
-            let is_colder = cost(cold) < cost(*coldest.get(&to).unwrap_or(&hot));
-            if is_colder && !to.contains(&site) && self.can_swap(hot, cold) {
-                coldest.insert(to, cold);
+            let set = item.copyset();
+            let is_colder = cost(cold) < cost(*coldest.get(&set).unwrap_or(&hot));
+            if is_colder && !set.contains(&site) && self.can_swap(hot, cold) {
+                coldest.insert(set, cold);
             }
         }
-        coldest
+        let mut coldest = Vec::from_iter(coldest);
+        let without = |item: usize| {
+            self.items[item].sites().map(|site| now.loads[site] - now.cost_to(site, item)).sum::<u64>()
+        };
+        // A set that is a little busier may still help, since its peers can take over its primaries.
+        coldest.retain(|(_, cold)| without(*cold) < without(hot) + now.scale.mean / 3);
+        coldest.sort_by_key(|(_, cold)| without(*cold));
+        coldest.into_iter().take(TRIED_SETS).map(|(_, cold)| cold)
+    }
+
+    fn swapped(&self, hot: usize, cold: usize, now: &Weighed) -> Option<Self> {
+        let mut layout = self.clone();
+        for (item, primary) in layout.items.iter_mut().zip(&now.primaries) {
+            item.incumbents = vec![*primary];
+        }
+        let (from, to) = (self.items[hot].copyset(), self.items[cold].copyset());
+        (layout.try_put(hot, to) && layout.try_put(cold, from)).then_some(layout)
     }
 
     /// Both are copied before either is freed, so each needs room of its own.

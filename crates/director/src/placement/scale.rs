@@ -31,7 +31,7 @@ pub(super) struct Scale {
     pub holding: Vec<u64>,
     /// Each site's load before it leads anything.
     pub other_work: Vec<u64>,
-    mean: u64,
+    pub mean: u64,
     /// The loads of sites that have no cause to give or take.
     pub tolerated: RangeInclusive<u64>,
     /// How far a site's load may be off by chance.

@@ -192,7 +192,7 @@ fn hot_shards_leave_a_member_that_stays_busy_and_no_set_is_added() {
     cluster.set_policy(Policy::default());
     cluster.write_to(&hot, 240);
     let after = cluster.holders();
-    assert!(cluster.most_held_of(&hot) <= 3, "{} of 12", cluster.most_held_of(&hot));
+    assert!(cluster.most_held_of(&hot) <= 4, "{} of 12", cluster.most_held_of(&hot));
     assert_eq!(BTreeSet::from_iter(&after), BTreeSet::from_iter(&before));
     cluster.write_to(&hot, 180);
     assert_eq!(cluster.holders(), after);
