@@ -42,7 +42,7 @@ That table flatters large clusters, where the hottest key alone outweighs a memb
 | 54, 512 | 1.12, 1.18 | 1.14, 1.30 | 1.17, 1.24 |
 | 90, 1024 | 1.14, 1.18 | 1.16, 1.25 | 1.15, 1.51 |
 
-From 15 members up, 22 of 180 runs miss 1.2. This is open (`the_busiest_member_is_near_the_mean_if_no_key_forbids_that`). Moving a replica of a hot shard to a cold neighbourhood hasn't been tried.
+From 15 members up, 22 of 180 runs miss 1.2. [Swapping hot shards for cold ones](balance-by-cost.md) has since mended that.
 
 **Splits.** Nothing says which half of a shard is the busy one, so a split voids all counts. But a growth splits first and plans at once, and so planned nearly blind: one member was left with 3 of 10 hot tags. The primaries are now weighed again a second or two after the
 last split, and a growth under load waits for that.

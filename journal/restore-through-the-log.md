@@ -48,3 +48,13 @@ The machine was overloaded in both. The shrinks took only 10 and 13 s, and got h
 
 `FULL=1` ran once at `21805669`, on 32 cores: 90 members to 54, with 2 GiB and 149,932 writes a second. No answer was wrong, and the longest stall was 1.1 s. The backup had one span, of 5.7 GiB, and lagged
 1.7 s at the median and 7.9 s at most. Restores to 12, 30, 9, 20 and 6 members took 9.4, 8.3, 14.1, 11.5 and 13.6 s. Each had the recording clients' 7,557 keys right, at a cut up to 1.5 s before the time asked for.
+
+## The dry run's time
+
+It is 2 s, and three copies of the bytes at 70 MB/s a member or 700 a machine. The first table's runs give 96 MB/s a member for tables, 35 for log, and about 800 for one disk. By that rule its five rows would be 2.9, 10.9, 4.7, 2.9 and 10.9 s, against
+the 1.8, 8.0, 3.8, 2.7 and 17.5 that they took. Timing a sample download would catch a slow bucket, but only from the machine that gives the command, which loads nothing. So it wasn't built.
+
+## Users
+
+A step's spec now has each user's rights and password hash. A restore takes those of the **newest** step, whatever its instant, since people restore after a break-in too, and the instant's would bring back the password that was rotated because of it.
+`default` is left out: its password must be decrypted for `ebb endpoint`, with a key that another installation lacks.

@@ -342,3 +342,16 @@ fn a_drain_fails_while_its_node_has_data_that_it_cannot_move() {
     kubectl.fails("drain a-1 --disable-eviction", "without --disable-eviction");
     kubectl.fails("drain a-1 --timeout 15s", "gateway.a-1");
 }
+
+#[test]
+fn kubectl_shows_a_plan_and_a_requests_warnings() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    let kubectl = Kubectl::new(&ebb);
+    ebb.create("db", "members: 4, coordinators: 3, shards: 4");
+    let plan: serde_json::Value =
+        serde_json::from_str(&kubectl.ok("get --raw /apis/ebb/v1/clusters/db/plan")).unwrap();
+    assert_eq!((&plan["members"], &plan["leastSafeMembers"]), (&4.into(), &3.into()), "{plan}");
+    ebb.ok("pause db");
+    let said = kubectl.run("scale cluster db --replicas 3").exited(0, "scale").stderr;
+    assert!(said.contains("Warning: the cluster is paused; `ebb resume db`"), "{said}");
+}

@@ -1,6 +1,7 @@
 //! Replies and errors in the form that `kubectl` expects.
 
 use axum::Json;
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use ebb_api::{Error, ErrorKind};
 use serde_json::{Value, json};
@@ -9,6 +10,18 @@ use super::render::Kind;
 use crate::server::app::http_status;
 
 pub(super) type Answer<T = Json<Value>> = Result<T, Failure>;
+
+/// An object, with the headers that [`warning_headers`] gives.
+pub(super) type Warned = (HeaderMap, Json<Value>);
+
+/// `kubectl` prints these on stderr.
+pub(super) fn warning_headers<'a>(warnings: impl Iterator<Item = &'a String>) -> HeaderMap {
+    let quoted =
+        |text: &String| text.replace('\\', "\\\\").replace('"', "\\\"").replace(char::is_control, " ");
+    let values =
+        warnings.filter_map(|text| HeaderValue::try_from(format!("299 - \"{}\"", quoted(text))).ok());
+    values.map(|value| (header::WARNING, value)).collect()
+}
 
 /// An error as a Kubernetes `Status`.
 pub(super) struct Failure(Error);

@@ -59,6 +59,7 @@ pub fn routes() -> Routes {
             |name| Need::new(Right::Administer, "delete cluster").on(name),
             deletion(Kind::Cluster),
         )
+        .route(&format!("{cluster}/plan"), view_cluster, get(read::plan))
         .route(&scale, view_cluster, get(write::get_scale))
         .route(&scale, |name| Need::new(Right::Operate, "scale").on(name), change_scale)
 }

@@ -125,6 +125,12 @@ pub async fn complete(app: &App, kind: Kind, name: &str) -> Answer<Rendered> {
     Ok(item)
 }
 
+/// What `ebb plan` says. It takes a search, so it is no part of the cluster's status.
+pub async fn plan(Extension(app): Extension<App>, Path(name): Path<String>) -> Answer {
+    let plans = app.service.plan(&ebb_api::Selection::Named(vec![name.clone()])).await?;
+    Ok(Json(json!(plans.first().ok_or_else(|| not_found(Kind::Cluster, &name))?)))
+}
+
 pub async fn list(
     kind: Kind,
     Extension(app): Extension<App>,

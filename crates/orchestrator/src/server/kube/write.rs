@@ -10,7 +10,7 @@ use ebb_api::{Action, Command, Error, Manifest, Need, PodSelection, Right, Scale
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::answer::{Answer, not_found};
+use super::answer::{Answer, Warned, not_found, warning_headers};
 use super::render::Kind;
 use super::{patch, read};
 use crate::server::app::App;
@@ -28,7 +28,8 @@ pub struct WriteOptions {
 }
 
 impl WriteOptions {
-    pub async fn run(&self, app: &App, command: Command) -> Answer<()> {
+    /// Returns the request's warnings.
+    pub async fn run(&self, app: &App, command: Command) -> Answer<HeaderMap> {
         let command = match ["kubectl-edit", "kubectl-patch"].contains(&self.field_manager.as_str()) {
             true => {
                 Command::With { command: command.into(), terms: Terms { is_edit: true, ..Terms::default() } }
@@ -37,7 +38,8 @@ impl WriteOptions {
             false => command,
         };
         let outcome = app.access().command(command, self.dry_run.is_some()).await?;
-        outcome.unsaved.map_or(Ok(()), |why| Err(Error::failed(why).into()))
+        let warnings = outcome.warnings.iter().chain(outcome.clusters.iter().flat_map(|it| &it.warnings));
+        outcome.unsaved.map_or(Ok(warning_headers(warnings)), |why| Err(Error::failed(why).into()))
     }
 }
 
@@ -96,16 +98,21 @@ fn manifest(object: Value) -> Answer<Manifest> {
     Ok(serde_json::from_value(object).map_err(invalid)?)
 }
 
-async fn apply(app: &App, options: &WriteOptions, manifest: Manifest, if_generation: Option<u64>) -> Answer {
+async fn apply(
+    app: &App,
+    options: &WriteOptions,
+    manifest: Manifest,
+    if_generation: Option<u64>,
+) -> Answer<Warned> {
     let command = Command::Apply { manifests: vec![manifest.clone()], if_generation };
     store(app, options, manifest, command).await
 }
 
-async fn store(app: &App, options: &WriteOptions, manifest: Manifest, command: Command) -> Answer {
-    options.run(app, command).await?;
+async fn store(app: &App, options: &WriteOptions, manifest: Manifest, command: Command) -> Answer<Warned> {
+    let warnings = options.run(app, command).await?;
     let stored = read::complete(app, Kind::Cluster, &manifest.metadata.name).await.map(|item| item.object);
     if options.dry_run.is_none() {
-        return stored.map(Json);
+        return Ok((warnings, Json(stored?)));
     }
     // `kubectl diff` compares this with the stored object, so only what the manifest sets may differ.
     let mut object = json!(manifest);
@@ -115,14 +122,14 @@ async fn store(app: &App, options: &WriteOptions, manifest: Manifest, command: C
             object["metadata"][key] = stored["metadata"][key].clone();
         }
     }
-    Ok(Json(object))
+    Ok((warnings, Json(object)))
 }
 
 pub async fn create_cluster(
     Extension(app): Extension<App>,
     Query(options): Query<WriteOptions>,
     body: Bytes,
-) -> Answer {
+) -> Answer<Warned> {
     let manifest = manifest(serde_json::from_slice(&body).map_err(invalid)?)?;
     let generation = match app.service.feed.read().objects.clusters.get(&manifest.metadata.name) {
         Some(kept) if kept.requests.deleted => kept.metadata.generation,
@@ -138,7 +145,7 @@ pub async fn update_cluster(
     Query(options): Query<WriteOptions>,
     headers: HeaderMap,
     body: Bytes,
-) -> Answer {
+) -> Answer<Warned> {
     let creates =
         headers.get(header::CONTENT_TYPE).is_some_and(|value| value == "application/apply-patch+yaml");
     let before = current(&app, Kind::Cluster, &name)
@@ -165,8 +172,8 @@ pub async fn update_cluster(
             .map_err(|_| invalid(format!("{UNDO} is {number:?}; give a number from status.history")))?;
         let (clusters, action) =
             (Selection::Named(vec![name.clone()]), Action::Undo { change: Some(number) });
-        options.run(&app, Command::Each { clusters, action }).await?;
-        return current(&app, Kind::Cluster, &name).map(Json);
+        let warnings = options.run(&app, Command::Each { clusters, action }).await?;
+        return Ok((warnings, Json(current(&app, Kind::Cluster, &name)?)));
     }
     if is_relabelling {
         let command = Command::Relabel { manifest: Box::new(manifest.clone()), if_generation: generation };
@@ -205,15 +212,15 @@ pub async fn update_scale(
     Query(options): Query<WriteOptions>,
     headers: HeaderMap,
     body: Bytes,
-) -> Answer {
+) -> Answer<Warned> {
     let before = scale_of(&app, &name)?;
     let if_generation = before["metadata"]["generation"].as_u64();
     let wanted = updated(before, &headers, &body)?;
     // Go leaves a count of zero out.
     let members = wanted.pointer("/spec/replicas").map_or(Ok(0), u32::deserialize).map_err(invalid)?;
     let scale = Scale { members, if_generation, ..Default::default() };
-    options.run(&app, Command::Scale { cluster: name.clone(), scale }).await?;
-    scale_of(&app, &name).map(Json)
+    let warnings = options.run(&app, Command::Scale { cluster: name.clone(), scale }).await?;
+    Ok((warnings, Json(scale_of(&app, &name)?)))
 }
 
 pub async fn delete(
