@@ -109,8 +109,8 @@ pub enum Command {
     Restore {
         manifest: Box<Manifest>,
         restore: crate::Restore,
-        #[serde(default, skip_serializing_if = "crate::Logins::is_empty")]
-        users: crate::Logins,
+        #[serde(default, skip_serializing_if = "crate::SavedUsers::is_empty")]
+        users: crate::SavedUsers,
     },
     /// For all of the clusters or none.
     Each {

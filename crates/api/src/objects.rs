@@ -345,7 +345,7 @@ impl Objects {
             turn: self.step_of(name).map(|(rollout, step)| step.turn(self.summary_of(rollout))),
             hosts_to_free: Vec::new(),
             demands: self.demands_of(name),
-            logins: self.secrets.get(name).map(Secret::logins).unwrap_or_default(),
+            saved_users: self.secrets.get(name).map(Secret::saved_users).unwrap_or_default(),
             cluster,
         }
     }
@@ -397,7 +397,7 @@ pub struct Snapshot {
     #[serde(skip)]
     pub demands: Demands,
     #[serde(skip)]
-    pub logins: crate::Logins,
+    pub saved_users: crate::SavedUsers,
 }
 
 impl Snapshot {

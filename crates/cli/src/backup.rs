@@ -7,8 +7,8 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use ebb_api::words::{bytes, count, list};
 use ebb_api::{
-    BackupOutcome, BackupRequest, Client, ClusterSpec, Command, Error, ErrorKind, Home, Logins, Manifest,
-    Restore, Size, validate_name,
+    BackupOutcome, BackupRequest, Client, ClusterSpec, Command, Error, ErrorKind, Home, Manifest, Restore,
+    SavedUsers, Size, validate_name,
 };
 use ebb_backup::format::Moment;
 use ebb_backup::{Archive, Catalog, Found, Span};
@@ -192,7 +192,7 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
     let Settings { spec, labels, .. } = parse_settings(&spec)?;
     // An earlier instant's would bring back users and passwords that have been revoked since.
     let mut users = parse_settings(&catalog.last.spec)?.users;
-    let users_left = if with_users { Logins::new() } else { std::mem::take(&mut users) };
+    let users_left = if with_users { SavedUsers::new() } else { std::mem::take(&mut users) };
     let left_behind = left_behind(&spec, &users_left);
     let mut manifest = Box::new(Manifest::new(name, fitted(spec, members, zones as u32, bytes)));
     manifest.metadata.labels = labels;
@@ -245,7 +245,7 @@ async fn hold(archive: &Archive, catalog: &Catalog, cut: Moment) -> Result<Optio
 struct Settings {
     spec: ClusterSpec,
     labels: BTreeMap<String, String>,
-    users: Logins,
+    users: SavedUsers,
 }
 
 /// A step has the cluster's labels and users among the keys of its spec.
@@ -257,7 +257,7 @@ fn parse_settings(json: &str) -> Result<Settings> {
 }
 
 /// What the old cluster had, and the new one won't.
-fn left_behind(old: &ClusterSpec, users: &Logins) -> Vec<String> {
+fn left_behind(old: &ClusterSpec, users: &SavedUsers) -> Vec<String> {
     let keys = [
         ("backup", old.backup.is_some()),
         ("deletionProtection", old.deletion_protection),

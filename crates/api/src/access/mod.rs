@@ -12,7 +12,7 @@ pub use need::{Extent, Need};
 pub use root_key::RootKey;
 use serde::{Deserialize, Serialize};
 pub use token::*;
-pub use user::{Login, Logins, UserChange, UserRow};
+pub use user::{SavedUser, SavedUsers, UserChange, UserRow};
 
 /// What a request has shown about its sender.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -31,11 +31,11 @@ pub struct UserRow {
 }
 
 /// What a backup keeps of a cluster's users, by name.
-pub type Logins = BTreeMap<String, Login>;
+pub type SavedUsers = BTreeMap<String, SavedUser>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
-pub struct Login {
+pub struct SavedUser {
     pub read_only: bool,
     pub verifier: Verifier,
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use ebb_protocol::users::{DEFAULT_USER, Users};
 use serde::{Deserialize, Serialize};
 
-use crate::{Login, Logins, RootKey};
+use crate::{RootKey, SavedUser, SavedUsers};
 
 /// Hosts keep it, so only a control machine can get a password out of it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -54,11 +54,11 @@ impl Secret {
     }
 
     /// All but `default`, whose password each installation must be able to decrypt.
-    pub fn logins(&self) -> Logins {
+    pub fn saved_users(&self) -> SavedUsers {
         let users = self.users.by_name.iter().filter(|(name, _)| *name != DEFAULT_USER);
         users
             .map(|(name, it)| {
-                (name.clone(), Login { read_only: it.read_only, verifier: it.verifier.clone() })
+                (name.clone(), SavedUser { read_only: it.read_only, verifier: it.verifier.clone() })
             })
             .collect()
     }

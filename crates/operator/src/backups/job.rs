@@ -127,14 +127,14 @@ impl Job {
         }
     }
 
-    fn wish(&self, Snapshot { cluster, logins, .. }: &Snapshot) -> Option<Wish> {
+    fn wish(&self, Snapshot { cluster, saved_users, .. }: &Snapshot) -> Option<Wish> {
         let own = cluster.spec.backup.as_ref().filter(|it| it.to.trim_end_matches('/') == self.to);
         let mut spec = serde_json::json!(cluster.spec);
         if !cluster.metadata.labels.is_empty() {
             spec["labels"] = serde_json::json!(cluster.metadata.labels);
         }
-        if !logins.is_empty() && Features::of_process().has(Feature::UsersInBackups) {
-            spec["users"] = serde_json::json!(logins);
+        if !saved_users.is_empty() && Features::of_process().has(Feature::UsersInBackups) {
+            spec["users"] = serde_json::json!(saved_users);
         }
         wanted(cluster).contains(&Work::Backup(self.to.clone())).then(|| Wish {
             spec: spec.to_string(),

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use ebb_api::{
-    BackupOutcome, BackupRequest, Cluster, Error, Logins, Manifest, Outcome, RecordKey, RequestRecord,
-    Restore, Result, Subject,
+    BackupOutcome, BackupRequest, Cluster, Error, Manifest, Outcome, RecordKey, RequestRecord, Restore,
+    Result, SavedUsers, Subject,
 };
 use ebb_protocol::backup::Location;
 use ebb_protocol::{COPIES, ClusterId};
@@ -90,7 +90,7 @@ impl Transaction<'_> {
         &mut self,
         mut manifest: Manifest,
         restore: Restore,
-        users: Logins,
+        users: SavedUsers,
         asker: Asker,
     ) -> Result<Outcome> {
         let name = manifest.metadata.name.clone();

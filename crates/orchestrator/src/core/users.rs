@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ebb_api::{
-    Change, Cluster, Error, Login, Logins, Outcome, RequestRecord, Result, Secret, Subject, UserChange,
-    validate_name,
+    Change, Cluster, Error, Outcome, RequestRecord, Result, SavedUser, SavedUsers, Secret, Subject,
+    UserChange, validate_name,
 };
 use ebb_protocol::ClusterId;
 use ebb_protocol::users::{DEFAULT_USER, GATEWAY_USER, PROXY_USER, User, Users, Verifier};
@@ -79,9 +79,9 @@ impl Transaction<'_> {
     }
 
     /// For a cluster that has just been created.
-    pub(super) fn restore_users(&mut self, cluster: &str, logins: Logins) -> Result<()> {
+    pub(super) fn restore_users(&mut self, cluster: &str, saved_users: SavedUsers) -> Result<()> {
         let mut secret = self.objects().secrets[cluster].clone();
-        for (name, Login { read_only, verifier }) in logins {
+        for (name, SavedUser { read_only, verifier }) in saved_users {
             validate_name("user", &name)?;
             add(
                 Arc::make_mut(&mut secret.users.by_name),
