@@ -1,0 +1,216 @@
+# The journal
+
+Each entry records one design decision: the problem, the options that were tried with their numbers, and what failed.
+An entry describes its own day, so the [manual](../README.md#docs) is right where the two differ.
+[bugs/](bugs/) has a short entry for each bug, named after it. The code of the designs that lost is in
+[experiments/](../experiments/), where each patch names the commit that it applies to.
+
+## The main job and its figures
+
+- [The baseline](baseline.md)
+- [Measuring a shrink](measuring-a-shrink.md)
+- [The main job on the way to 0.6.0](main-job-figures.md)
+- [Latency in the main job](main-job-latency.md)
+- [The main job through faults, at its real size](main-job-through-faults.md)
+- [The roofline of a shrink](roofline-of-a-shrink.md)
+- [What limits the drain](what-limits-the-drain.md)
+- [The first second of a shrink](first-second-of-a-shrink.md)
+- [The course of a restart](course-of-a-restart.md)
+- [A rig for shrinks of real size](rig.md)
+- [Real machines](real-machines.md)
+- [The benchmark on separate machines](machines-benchmark.md)
+- [Figures of the second release](second-release-figures.md). *Replaced by [The main job on the way to 0.6.0](main-job-figures.md)*
+
+## Moving data
+
+- [File shipping](file-shipping.md)
+- [A copy that nothing sets back](durable-copies.md)
+- [Where a copy comes from, and which goes first](choice-of-sources.md)
+- [Comparing and reading back beside the copies](comparing-beside-copies.md)
+- [Reading back beside the drain](reading-back.md)
+- [Pacing by bytes](byte-pace.md)
+- [How a drain ends, and how long it says that will take](ending-a-drain.md)
+- [How many streams a receiver runs](streams-and-latency.md)
+- [A pace for each machine, and moving late copies](machine-pace.md). *Partly replaced by [Pacing by bytes](byte-pace.md)*
+- [Drain pacing](drain-pacing.md). *Replaced by [A pace for each machine, and moving late copies](machine-pace.md)*
+- [Sharing a host's copy bandwidth](sharing-a-host.md). *Replaced by [A pace for each machine, and moving late copies](machine-pace.md)*
+
+## Placement
+
+- [Placement and scatter](placement.md)
+- [Keeping replica sets together](replica-sets.md)
+- [Choosing a shrink's leavers for the whole fleet](leavers-for-the-fleet.md)
+- [Balancing by cost](balance-by-cost.md)
+- [Spreading repairs, and weighing primaries by their requests](repairs-and-hot-primaries.md)
+- [Splitting shards](splits.md)
+- [Thousands of shards](many-shards.md)
+- [Choosing coordinators](coordinator-choice.md)
+
+## Removal and the operator
+
+- [What other operators taught us](other-operators.md)
+- [Where the ledger lives](ledger.md)
+- [Proof and ticket](proof-and-ticket.md)
+- [Cancel and rollback](cancel-and-rollback.md)
+- [Rollouts](rollouts.md)
+- [Blaming a config by experiment](config-that-kills-late.md)
+- [Judging the operator by its progress](operator-progress.md)
+- [One judgement of when a host can be switched off](safe-to-stop.md)
+- [Small faults of the operator, and contradictions in the manual](small-faults-and-contradictions.md)
+
+## Planning a change
+
+- [Planning by real disks](capacity.md)
+- [Headroom for a lost zone](headroom.md)
+- [Load, `ebb plan` and autoscaling](load.md)
+- [Windows, objectives, holds and undo](limits-and-undo.md)
+
+## Replication and consensus
+
+- [Replication: write-all under epochs](replication.md)
+- [A core for the member](member-core.md)
+- [The Raft library](raft-library.md)
+- [Restarted coordinators](restarted-coordinators.md)
+- [Expiry: a clock that can't lose data](expiry.md)
+- [Which time of day a shard goes by](time-of-day.md)
+- [Comparing replicas](comparing-replicas.md)
+- [Each coordinator says why it can't vote](why-there-is-no-leader.md)
+
+## Failures and slow members
+
+- [One judge of health](health.md)
+- [Grey failures](grey-failures.md)
+- [One rule for connections that stop carrying traffic](dead-links.md)
+- [Failure detection](failure-detection.md). *Partly replaced by [One judge of health](health.md)*
+- [Slow replicas](slow-replicas.md). *Partly replaced by [One judge of health](health.md)*
+
+## Old disks and recovery
+
+- [Only a person gives up a replica](only-a-person-gives-up-a-replica.md)
+- [A quorum waits for a person](waiting-for-a-person.md)
+- [When too little is left, wait](sole-witness.md)
+- [Old disks that pass for current after a restart](old-disks-after-a-restart.md)
+- [A volume knows that it is a copy](stamps.md)
+- [Backups of the last seconds](backups-of-the-last-seconds.md)
+- [A copy of a running machine](copied-machines.md)
+- [Disks that are mounted late, and what a restart needs](late-mounts.md)
+- [Recovery after the coordinators are lost](recovery.md)
+- [Fencing a side that a recovery can't reach](fencing.md)
+- [What a salvage keeps](what-a-salvage-keeps.md)
+- [A power cut with one dead machine](one-dead-machine.md). *Replaced by [A quorum waits for a person](waiting-for-a-person.md)*
+
+## Storage
+
+- [Storage engine](storage-engine.md)
+- [Tables: parity, compression and a header for each row](table-format.md)
+- [Tables that name their entries](tables-that-name-their-entries.md)
+- [What no peer has gets a file of its own](manifest-files.md)
+- [Log writes](log-writes.md)
+- [The log never rewrites what it has acknowledged](log-never-rewrites.md)
+- [When the log syncs](when-to-sync.md)
+- [Failed syncs](failed-syncs.md)
+- [Files that a process finds](found-files.md)
+- [Hashes of rows in memory](rows-in-memory.md)
+- [Deep members, and running out of room](deep-members.md)
+- [What held up a member's requests](read-ahead.md)
+- [The event loop doesn't wait for the disk](loop-never-waits.md)
+
+## The cost of a request
+
+- [The rooflines of a write and a read](rooflines-of-requests.md)
+- [The cost of a write](cost-of-a-write.md)
+- [The cost of a read](cost-of-a-read.md)
+- [Batching by load](batching-by-load.md)
+- [A connection waits for its slowest reply](slowest-reply.md)
+- [A heavy load from one address](load-from-one-address.md)
+- [Ending an overload when its load ends](windows-and-refusals.md)
+- [Keeping a gateway to its 512 MiB](gateway-memory.md)
+
+## Gateways and the clients' route
+
+- [A gateway on each host](gateway.md). *Partly replaced by [One gateway for each client](one-gateway-a-client.md)*
+- [One gateway for each client](one-gateway-a-client.md). *Partly replaced by [Placing clients by load](placing-clients.md)*
+- [Placing clients by load](placing-clients.md)
+- [A gateway on the application's machine](local-gateways.md)
+- [Several nodes for redis-py, on one gateway](side-ports.md)
+- [Gateways that are alive, and fail their clients](gateways-that-fail-their-clients.md)
+- [`DBSIZE` counts every slot, or fails](whole-counts.md)
+- [Keeping stock clients working](stock-clients.md). *Replaced by [A gateway on each host](gateway.md)*
+
+## Each write once, and in order
+
+- [Making each write count once](exactly-once.md)
+- [`ONCE`: a write that its client names](once.md)
+- [Keeping a pipeline's order](pipeline-order.md)
+- [Resends that a living gateway can notice](missed-replies.md)
+- [Closing a connection that has written](closing-a-connection.md)
+- [Handing clients over, and sealing a gateway](hand-over.md). *Partly replaced by [Keeping a client's order when it changes its gateway](order-across-gateways.md)*
+- [Keeping a client's order when it changes its gateway](order-across-gateways.md)
+- [Moving clients by facts, not guesses](moving-clients-by-facts.md)
+- [Fences, for the moves that tickets can't prove](fences.md)
+- [A port for ioredis's pilots](a-port-for-pilots.md)
+- [What a move leaves behind: watches, pilots and patched maps](what-a-move-leaves-behind.md)
+- [Notes of watches](notes-of-watches.md)
+
+## The orchestrator and the fleet
+
+- [Several controllers](controllers.md)
+- [One ordered record of requests](record-of-requests.md)
+- [Acting on a wrong picture](wrong-pictures.md)
+- [Finding, starting and stopping a home's processes](host-processes.md)
+- [A store knows that it is a copy](a-store-knows-that-it-is-a-copy.md)
+- [The control plane at 1,000 hosts and 40 clusters](control-plane-at-scale.md)
+- [Forty clusters of 90 on one machine](forty-clusters-on-one-machine.md)
+- [Keeping the control plane going on a crowded disk](crowded-disk.md)
+- [Overload, and restarting 3,600 members](overload.md)
+
+## Status, metrics and diagnosis
+
+- [A status that can be believed](status.md)
+- [One judgement of a cluster](judgement.md)
+- [Metrics from members and the operator](metrics.md)
+- [Seeing what clients see](seeing-clients.md)
+
+## Security
+
+- [TLS on the links](tls.md)
+- [An identity for each host](identities.md)
+- [Tokens, users and the audit](tokens-and-users.md)
+- [Signed records](signed-records.md)
+- [Credentials that only a person ends](credentials-that-a-person-ends.md)
+
+## Backups
+
+- [What a backup stores, and who writes it](backup-archive.md)
+- [One instant of all shards, without a clock](backup-cuts.md)
+- [Choosing a cut when dates may be wrong](choosing-a-cut.md)
+- [Digests in backups](digests-in-backups.md)
+- [Who may write to a backup, and prune it](rights-to-a-backup.md)
+- [A restore goes through the log](restore-through-the-log.md)
+- [Import, and reading a folder](import.md)
+
+## Upgrades
+
+- [Upgrades](upgrades.md)
+- [One design for versions, TLS and a gateway's succession](handshake-and-succession.md)
+- [Old homes open through one conversion](converting-old-homes.md)
+
+## Testing
+
+- [The simulator](simulator.md)
+- [Model worlds](model-worlds.md)
+- [How answers are checked](checking-answers.md)
+- [Crashing real processes at an exact step](crashing-at-a-step.md)
+- [The independent check](independent-check.md)
+- [The tests of each promise](tests-of-each-promise.md)
+- [Which regression scripts run, and where](scripts-that-run.md)
+- [Each test has loopback addresses of its own](test-addresses.md)
+- [Eleven tests that were loosened](loosened-tests.md)
+- [Trying 0.6.0's conversion, creation, storage and headroom](trying-0.6.0-on-old-data.md)
+- [Trying 0.6.0's fixes for clients](trying-the-clients-fixes.md)
+
+## The code and the manual
+
+- [Names, and circles of imports](names-and-imports.md)
+- [Keeping the manual short](short-manual.md)
+- [The manual against the product](manual-and-product.md)
