@@ -192,8 +192,8 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.readings.booted_at = Some(unix);
     }
 
-    /// The later of the machine's and the orchestrator's, or zero before the first heartbeat.
-    pub fn time_of_day(&self) -> Time {
+    /// The later of the machine's and the orchestrator's, once the clocks have been read.
+    pub fn time_of_day(&self) -> Option<Time> {
         self.local.readings.latest_time_of_day(self.local.now)
     }
 

@@ -61,7 +61,9 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         stamp.session.id = guest.bind(stamp.session.id);
         self.admission.clock.set(now);
         if let Some(Turn { lifetime, serials, highest_generation, .. }) = &mut stamp.turn {
-            *highest_generation = NonZero::new(self.node.time_of_day().as_secs() + MOST_SECONDS_AHEAD);
+            // A member's process reads its clocks as it starts, before it can lead a shard.
+            *highest_generation =
+                self.node.time_of_day().and_then(|now| NonZero::new(now.as_secs() + MOST_SECONDS_AHEAD));
             // If the member's clock has stood still, only a host can say so for everybody.
             let ahead = lifetime.sent.saturating_sub(self.admission.clock.now());
             lifetime.sent -= ahead;

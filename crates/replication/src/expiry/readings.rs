@@ -104,9 +104,9 @@ impl Readings {
         Some(micros(self.booted_at?) + self.of(self.me, now)?.uptime.least)
     }
 
-    pub fn latest_time_of_day(&self, now: Time) -> Duration {
+    pub fn latest_time_of_day(&self, now: Time) -> Option<Duration> {
         let own = self.of(self.me, now).map(|own| own.unix.least);
-        Duration::from_micros(own.max(self.of_orchestrator(now)).unwrap_or(0) as u64)
+        Some(Duration::from_micros(own.max(self.of_orchestrator(now))? as u64))
     }
 
     /// The uptime that the machine itself last showed, unless it has restarted.
