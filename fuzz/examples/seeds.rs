@@ -15,6 +15,18 @@ use ebb_storage::Limits;
 const SPEC: &str = "apiVersion: ebb/v1\nkind: Cluster\nmetadata:\n  name: db\nspec:\n  members: 5\n  \
     zones: {a: 2, b: 2, c: 1}\n  coordinators: 3\n  volumeSize: 1.5GiB\n  drainRate: 50MB/s\n  \
     replaceAfter: 1h 30m\n  config: {logLevel: info, cacheSize: 4096}\n";
+const SCRIPTS: [&str; 10] = [
+    "return cjson.encode(cjson.decode(ARGV[1]))",
+    "return {cmsgpack.pack(cmsgpack.unpack(ARGV[1]))}",
+    "return {cmsgpack.unpack_limit(cmsgpack.pack({1, -200, 0.5, a = ARGV[1]}, 2^40), 2, 0)}",
+    "return {struct.pack(ARGV[2], struct.unpack(ARGV[2], ARGV[1], 1))}, struct.size('>!4i2c3d')",
+    "return {ARGV[1]:find(ARGV[2], -3), ARGV[1]:gsub(ARGV[2], ARGV[1], 9), ARGV[1]:gsub(ARGV[2], string.upper)}",
+    "for a, b in ARGV[1]:gmatch(ARGV[2]) do redis.pcall('set', a, b or 1) end return ('%q'):format(ARGV[1]):rep(3)",
+    "local t = {3, 1, 2} table.insert(t, 1, 9) table.sort(t) table.remove(t, 2) return {unpack(t, -1, 5)}",
+    "local function f(n, ...) return n > 0 and pcall(f, n - 1, n, ...) end return xpcall(function() f(50) end, tostring)",
+    "redis.setresp(3) return {map = {[bit.tohex(math.random(9), -4)] = redis.call('cold' .. 1)}, {double = 1 / 0}}",
+    "local t = setmetatable({}, {__index = _G, __mode = 'k'}) for k, v in pairs(t.redis) do rawset(t, k, v) end error(t)",
+];
 
 fn main() {
     save("spec", "whole", SPEC.as_bytes());
@@ -22,6 +34,10 @@ fn main() {
         "AUTH secret\r\nMULTI\r\nSET k \"a\\x41\" NX GET\r\nINCRBY k 2\r\nEXEC\r\nSCAN 0 MATCH [a-k]*\r\n";
     save("resp", "inline", format!("\x03{commands}").as_bytes());
     save("resp", "framed", b"\x83*3\r\n$4\r\nMSET\r\n$1\r\nk\r\n$1\r\n1\r\n*2\r\n$5\r\nHELLO\r\n$1\r\n3\r\n");
+    for (number, script) in SCRIPTS.into_iter().enumerate() {
+        let input = [script.as_bytes(), b"{\"a\": [1.5, \"\\u00e9\"]}", b"(%w+)[^%s]-%b()%f[a]"].join(SEPARATOR);
+        save("lua", &number.to_string(), &input);
+    }
     save("handshake", "hello", &[&[6, 40, 1, 1, 0, 1, 7, 2, 7, 0][..], &[7; 32]].concat());
     save("coordinator_log", "bootstrap", &bodies_of(&coordinator_log(), 16, usize::MAX));
     for writes in [3, 300] {

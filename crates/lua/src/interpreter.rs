@@ -1,0 +1,166 @@
+//! One Lua state for each thread, which keeps the scripts that it has compiled.
+//!
+//! Making a state takes a hundred times as long as releasing a lock. So scripts share one, in which they can change
+//! nothing but the tables that they have made.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use mlua::chunk::ChunkMode;
+use mlua::{
+    Error, Function, HookTriggers, Lua, LuaOptions, LuaString, MultiValue, Result, StdLib, Table, Value,
+    VmState,
+};
+use rustc_hash::FxHashMap;
+
+use crate::errors::{self, SCRIPT};
+use crate::library::{self, Environment, redis};
+use crate::state::{MEMORY_BYTES, State};
+use crate::{Budget, Halt, Host, Reply, Script, source};
+
+/// The budget is checked after so many instructions. One may take a tenth of a second, so they are few.
+const STRIDE: u32 = 4;
+/// What it may hold between runs.
+const KEPT_BYTES: usize = 8 << 20;
+const COMPILED_SOURCE_BYTES: usize = 2 << 20;
+const COMPILED_SCRIPTS: usize = 1000;
+
+thread_local! {
+    static INTERPRETER: RefCell<Option<Interpreter>> = const { RefCell::new(None) };
+}
+
+/// An error in the script is a reply, and the commands before it stand.
+pub fn run(script: &Script, host: &mut dyn Host, budget: &mut Budget) -> std::result::Result<Reply, Halt> {
+    with_interpreter(|interpreter| {
+        let state = interpreter.state.clone();
+        state.begin(*budget, script.seed);
+        let reply = interpreter.run(script, host).map_err(|error| state.stop(errors::halt_for(&error)));
+        *budget = *state.budget.borrow();
+        state.halt.get().map_or_else(|| Ok(reply.expect("a failure has halted it")), Err)
+    })
+}
+
+/// The error for a script that doesn't compile.
+pub fn check(source: &[u8]) -> Option<String> {
+    with_interpreter(|interpreter| interpreter.compile(source).err())
+}
+
+fn with_interpreter<T>(work: impl FnOnce(&mut Interpreter) -> T) -> T {
+    INTERPRETER.with_borrow_mut(|kept| {
+        let interpreter = kept.get_or_insert_with(|| Interpreter::new().expect("the sandbox is sound"));
+        let outcome = work(interpreter);
+        kept.take_if(|interpreter| !interpreter.tidy());
+        outcome
+    })
+}
+
+struct Interpreter {
+    environment: Environment,
+    xpcall: Function,
+    /// The handler of errors that a script doesn't catch.
+    note_line: Function,
+    /// Lua's parser may lose a chunk's name to the collector unless something else holds it (CVE-2025-49844).
+    chunk_name: LuaString,
+    /// By their source, since a guest could name any hash.
+    compiled: FxHashMap<Box<[u8]>, Function>,
+    compiled_bytes: usize,
+    state: Rc<State>,
+    lua: Lua,
+}
+
+impl Interpreter {
+    fn new() -> Result<Self> {
+        let lua = Lua::new_with(StdLib::TABLE | StdLib::STRING | StdLib::MATH, LuaOptions::default())?;
+        let state = Rc::new(State::default());
+        let (for_hook, for_handler) = (state.clone(), state.clone());
+        let environment = library::environment(&lua, &state)?;
+        lua.set_global_hook(HookTriggers::new().every_nth_instruction(STRIDE), move |_, _| {
+            for_hook.charge(STRIDE as usize).map(|()| VmState::Continue)
+        })?;
+        let note_line = lua.create_function(move |lua, error: Value| {
+            for_handler.failed_line.set(errors::script_line(lua));
+            // A handler that raised an error would be called again.
+            Ok(errors::caught(lua, &for_handler, error)
+                .unwrap_or_else(|error| Value::Error(for_handler.stop(errors::halt_for(&error)).into())))
+        })?;
+        Ok(Self {
+            environment,
+            xpcall: lua.globals().raw_get("xpcall")?,
+            note_line,
+            chunk_name: lua.create_string(format!("@{SCRIPT}"))?,
+            compiled: FxHashMap::default(),
+            compiled_bytes: 0,
+            state,
+            lua,
+        })
+    }
+
+    fn compile(&mut self, source: &[u8]) -> std::result::Result<Function, String> {
+        if let Some(function) = self.compiled.get(source) {
+            return Ok(function.clone());
+        }
+        let chunk = self.lua.load(source::code(source)?).set_name(self.chunk_name.to_string_lossy());
+        let chunk = chunk.set_mode(ChunkMode::Text).set_environment(self.environment.seen.clone());
+        let function = chunk.into_function().map_err(|error| {
+            let why =
+                if let Error::SyntaxError { message, .. } = error { message } else { error.to_string() };
+            format!("ERR Error compiling script (new function): {why}")
+        })?;
+        if self.compiled.len() == COMPILED_SCRIPTS || self.compiled_bytes > COMPILED_SOURCE_BYTES {
+            (self.compiled, self.compiled_bytes) = Default::default();
+        }
+        self.compiled_bytes += source.len();
+        self.compiled.insert(source.into(), function.clone());
+        Ok(function)
+    }
+
+    fn run(&mut self, script: &Script, host: &mut dyn Host) -> Result<Reply> {
+        self.state.charge_bytes(script.source.len())?;
+        let function = match self.compile(script.source) {
+            Ok(function) => function,
+            Err(error) => return Ok(Reply::Error(error)),
+        };
+        let Self { lua, state, environment: Environment { globals, redis, .. }, .. } = &*self;
+        globals.raw_set("KEYS", self.list(script.keys)?)?;
+        globals.raw_set("ARGV", self.list(script.arguments)?)?;
+        let host = RefCell::new(host);
+        let (has_succeeded, value): (bool, Value) = lua.scope(|scope| {
+            for (name, raises) in [("call", true), ("pcall", false)] {
+                let host = &host;
+                let call = move |lua: &Lua, words: MultiValue| {
+                    redis::call(lua, state, *host.borrow_mut(), words, raises)
+                };
+                redis.raw_set(name, scope.create_function(call)?)?;
+            }
+            lua.set_memory_limit(lua.used_memory() + MEMORY_BYTES)?;
+            let outcome = self.xpcall.call((function, &self.note_line));
+            lua.set_memory_limit(0).and(outcome)
+        })?;
+        match has_succeeded {
+            true => Reply::from_lua(&value, state, 0),
+            false => errors::describe(lua, state, value).map(Reply::Error),
+        }
+    }
+
+    fn list(&self, words: &[Bytes]) -> Result<Table> {
+        self.state.charge(words.len())?;
+        let list = self.lua.create_table_with_capacity(words.len(), 0)?;
+        (1..).zip(words).try_for_each(|(place, word)| list.raw_set(place, self.lua.create_string(word)?))?;
+        Ok(list)
+    }
+
+    /// Returns whether it is fit for another run. One that has met a limit may have been stopped anywhere.
+    fn tidy(&mut self) -> bool {
+        let is_small = |most| self.lua.used_memory() <= most;
+        matches!(self.state.halt.take(), None | Some(Halt::ByHost))
+            && (is_small(KEPT_BYTES) || self.collect().is_ok() && is_small(KEPT_BYTES * 3 / 4))
+    }
+
+    fn collect(&self) -> Result<()> {
+        ["KEYS", "ARGV"]
+            .into_iter()
+            .try_for_each(|name| self.environment.globals.raw_set(name, Value::Nil))?;
+        self.lua.gc_collect()
+    }
+}

@@ -1,0 +1,200 @@
+-- Builds a script's globals from the harmless parts of Lua's libraries, and from Ebb's own in Rust.
+--
+-- A script sees each library through a view: an empty table that looks names up in it. `views` has them all as keys.
+-- Whatever calls back into a script is written here, so that its instructions count and its errors pass unchanged.
+local native, views = ...
+local base, strings, tables = native.base, native.string, native.table
+local error, type, pairs, select = error, type, pairs, select
+
+local function refuse_change()
+  error("Attempt to modify a readonly table")
+end
+
+local hidden_metatable = {}
+local function view_of(library, view)
+  view = setmetatable(view or {}, { __index = library, __newindex = refuse_change, __metatable = hidden_metatable })
+  views[view] = library
+  return view
+end
+view_of({}, hidden_metatable)
+
+local function pick(library, names, into)
+  for name in names:gmatch("%S+") do
+    into[name] = assert(library[name])
+  end
+  return into
+end
+
+local globals = pick(_G, "_VERSION assert error getmetatable ipairs next rawequal select tonumber type", {})
+local safe_string = pick(string, "byte char format len lower reverse sub upper", pick(strings, "find match rep", {}))
+local safe_table = pick(table, "concat getn maxn", pick(tables, "insert remove", {}))
+local safe_math = pick(math, [[abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp huge ldexp log log10 max
+  min mod modf pi pow rad sin sinh sqrt tan tanh]], native.math)
+
+-- `caught` raises a halt again. Valkey's `pcall` gives a command's error as a string.
+local caught, has_halted, raw_pcall, raw_xpcall, raw_get = base.caught, base.has_halted, pcall, xpcall, rawget
+local function after_pcall(has_succeeded, ...)
+  if has_succeeded then
+    return true, ...
+  end
+  local problem = caught((...))
+  local message = type(problem) == "table" and raw_get(problem, "err")
+  return false, type(message) == "string" and message or problem
+end
+
+function globals.pcall(...)
+  return after_pcall(raw_pcall(...))
+end
+
+local function after_xpcall(has_succeeded, ...)
+  if has_succeeded then
+    return true, ...
+  end
+  return false, caught((...))
+end
+
+function globals.xpcall(work, handler)
+  return after_xpcall(raw_xpcall(work, function(problem)
+    -- No hook runs in the handler of a hook's error, so nothing could stop the script's.
+    if not has_halted() then
+      return handler(caught(problem))
+    end
+  end))
+end
+
+for name, change in pairs({ rawset = rawset, setmetatable = setmetatable }) do
+  globals[name] = function(...)
+    if views[...] then
+      refuse_change()
+    end
+    return change(...)
+  end
+end
+
+function globals.rawget(target, key)
+  return raw_get(views[target] or target, key)
+end
+
+local raw_next = next
+function globals.pairs(target)
+  local library = views[target]
+  if library then
+    -- The iterator's state would be the library itself.
+    return function(_, key)
+      return raw_next(library, key)
+    end
+  end
+  return pairs(target)
+end
+
+local raw_tostring, has_address, hide_address = tostring, { table = true, ["function"] = true }, base.hide_address
+function globals.tostring(...)
+  if has_address[type((...))] then
+    return hide_address(..., raw_tostring(...))
+  end
+  return raw_tostring(...)
+end
+
+local raw_unpack, bounds = unpack, tables.unpack
+function globals.unpack(list, first, last)
+  return raw_unpack(list, bounds(list, first, last))
+end
+
+-- The heap is shared with earlier scripts.
+function globals.collectgarbage()
+  return 0
+end
+
+local raw_sort, check_sort = table.sort, tables.sort
+function safe_table.sort(list, is_before)
+  check_sort(list, is_before)
+  raw_sort(list, is_before and function(a, b)
+    return is_before(a, b)
+  end or function(a, b)
+    return a < b
+  end)
+end
+
+local function visit_all(visit, ...)
+  for key, value in ... do
+    local result = visit(key, value)
+    if result ~= nil then
+      return result
+    end
+  end
+end
+
+function safe_table.foreach(target, visit)
+  return visit_all(visit, pairs(target))
+end
+
+function safe_table.foreachi(list, visit)
+  return visit_all(visit, ipairs(list))
+end
+
+-- `search` gives a match's first and last place, and then its captures or else all of it.
+local search, check_gmatch = strings.search, strings.gmatch
+function safe_string.gmatch(...)
+  local text, pattern = check_gmatch(...)
+  local from = 1
+  local function advance(first, last, ...)
+    if first then
+      from = (last < first and first or last) + 1
+      return ...
+    end
+  end
+  return function()
+    return advance(search(text, pattern, from, false))
+  end
+end
+safe_string.gfind = safe_string.gmatch
+
+local sub, concat, gsub_with_text = string.sub, table.concat, strings.gsub
+function safe_string.gsub(...)
+  -- With a table or a function, it only checks the arguments.
+  local text, most, pattern = gsub_with_text(...)
+  if not pattern then
+    return text, most
+  end
+  local replacement, parts, count, kept, from = select(3, ...), {}, 0, 1, 1
+  local function replace(first, last, ...)
+    if not first then
+      return false
+    end
+    local value
+    if type(replacement) == "table" then
+      value = replacement[...]
+    else
+      value = replacement(...)
+    end
+    if type(value) == "string" or type(value) == "number" then
+      parts[#parts + 1] = sub(text, kept, first - 1) .. value
+      kept = last + 1
+    elseif value then
+      error("invalid replacement value (a " .. type(value) .. ")")
+    end
+    count, from = count + 1, (last < first and first or last) + 1
+    return true
+  end
+  while count < most and replace(search(text, pattern, from, true)) do
+  end
+  return concat(parts) .. sub(text, kept), count
+end
+
+globals.string, globals.table, globals.math = view_of(safe_string), view_of(safe_table), view_of(safe_math)
+globals.os = view_of({ clock = base.clock })
+for _, name in ipairs({ "bit", "cjson", "cmsgpack", "redis", "struct" }) do
+  globals[name] = view_of(native[name])
+end
+globals.server = globals.redis
+globals._G = view_of(globals)
+
+local string_metatable = getmetatable("")
+string_metatable.__index, string_metatable.__metatable = safe_string, view_of({ __index = globals.string })
+
+setmetatable(globals, {
+  __index = function(_, name)
+    error("Script attempted to access nonexistent global variable '" .. globals.tostring(name) .. "'")
+  end,
+})
+return globals._G, globals

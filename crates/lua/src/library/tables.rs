@@ -1,0 +1,50 @@
+//! Guards for Lua's functions on lists, which would loop for billions of places, overflow, or change a library.
+//!
+//! A table with 30 entries can have a length of a billion.
+
+use mlua::{Function, Lua, Result, Table, Value};
+
+use crate::call::{Call, Library};
+
+/// As Lua's stack allows.
+const MOST_RESULTS: i64 = 8000;
+
+pub(super) fn fill(library: &Library, lua: &Lua, views: &Table) -> Result<()> {
+    let originals: Table = lua.globals().raw_get("table")?;
+    let (insert, remove): (Function, Function) = (originals.raw_get("insert")?, originals.raw_get("remove")?);
+    let views = views.clone();
+    let changeable = move |call: &Call| match views.raw_get(call.table(1)?)? {
+        Value::Nil => call.table(1).map(|list| (list.clone(), list.raw_len() as i64)),
+        _ => Err(call.error("Attempt to modify a readonly table")),
+    };
+    let (for_insert, for_remove) = (changeable.clone(), changeable.clone());
+    library.define("insert", move |call| match (for_insert(call)?, call.count()) {
+        ((list, length), 2) => list.raw_set(length + 1, call.get(2)),
+        ((list, length), 3) => {
+            let place = call.integer(2)? as i32;
+            call.state.charge((length - i64::from(place)).max(0) as usize)?;
+            insert.call((list, place, call.get(3)))
+        }
+        _ => Err(call.error("wrong number of arguments to 'insert'")),
+    })?;
+    library.define("remove", move |call| {
+        let (list, length) = for_remove(call)?;
+        let place = call.optional_integer(2)?.unwrap_or(length) as i32;
+        call.state.charge(if place > 0 { (length - i64::from(place)).max(0) as usize } else { 0 })?;
+        remove.call::<mlua::MultiValue>((list, place))
+    })?;
+    // These two only check the arguments, for `sandbox.lua`.
+    library.define("sort", move |call| match (changeable(call)?, call.get(2)) {
+        (_, Value::Nil | Value::Function(_)) => Ok(()),
+        _ => Err(call.expected(2, "function")),
+    })?;
+    library.define("unpack", |call| {
+        let length = call.table(1)?.raw_len() as i64;
+        let first = call.optional_integer(2)?.unwrap_or(1) as i32;
+        let last = call.optional_integer(3)?.unwrap_or(length) as i32;
+        match i64::from(last) - i64::from(first) {
+            MOST_RESULTS.. => Err(call.error("too many results to unpack")),
+            count => call.state.charge(count.max(0) as usize / 4).map(|()| (first, last)),
+        }
+    })
+}

@@ -1,0 +1,224 @@
+//! No script crashes or stalls its thread, reaches past its host, or leaves anything for the next.
+
+use bytes::Bytes;
+use ebb_lua::{Budget, Called, Halt, Host, Reply, Script};
+
+/// Answers `echo`, refuses `fail`, and halts at `cold`.
+#[derive(Default)]
+struct Commands {
+    run: Vec<Reply>,
+}
+
+impl Host for Commands {
+    fn call(&mut self, mut words: Vec<Reply>, _: bool) -> Option<Called> {
+        self.run.push(words[0].clone());
+        let reply = match &words[0] {
+            Reply::Bulk(name) if name == "cold" => return None,
+            Reply::Bulk(name) if name == "fail" => Reply::Error("OOPS it failed".into()),
+            _ => words.pop()?,
+        };
+        Some(Called { reply, bytes: 0 })
+    }
+}
+
+fn run_with(source: &str, commands: &mut Commands) -> Result<Reply, Halt> {
+    let script = Script { source: source.as_bytes(), keys: &["key".into()], arguments: &[], seed: 7 };
+    ebb_lua::run(&script, commands, &mut Budget::default())
+}
+
+fn run(source: &str) -> Result<Reply, Halt> {
+    run_with(source, &mut Commands::default())
+}
+
+fn error(source: &str) -> String {
+    match run(source) {
+        Ok(Reply::Error(error)) => error,
+        other => panic!("{source} gave {other:?}"),
+    }
+}
+
+fn text(text: &'static str) -> Result<Reply, Halt> {
+    Ok(Reply::Bulk(Bytes::from(text)))
+}
+
+/// Each is also tried where a script could hope to catch the halt, and then to run a command.
+fn assert_halts(halts: &[Halt], sources: &[&str]) {
+    let wrappers = [
+        "(function() WORK end)()",
+        "pcall(function() WORK end)",
+        "xpcall(function() WORK end, function() redis.call('echo') while true do end end)",
+        "xpcall(error, function() WORK end)",
+        "pcall(string.gsub, 'a', 'a', function() WORK end)",
+        "pcall(table.sort, {1, 2}, function() WORK end)",
+    ];
+    for (source, wrapper) in sources.iter().flat_map(|source| wrappers.map(|wrapper| (source, wrapper))) {
+        let (source, mut commands) =
+            (wrapper.replace("WORK", source) + " redis.call('echo')", Commands::default());
+        let outcome = run_with(&source, &mut commands);
+        assert!(outcome.as_ref().is_err_and(|halt| halts.contains(halt)), "{source} gave {outcome:?}");
+        assert!(!commands.run.contains(&Reply::Bulk("echo".into())), "{source} went on");
+        assert_eq!(run("return 'next'"), text("next"));
+    }
+}
+
+#[test]
+fn whatever_runs_long_is_halted() {
+    let huge_list = "local t = {1, 2, 3, 4, [5] = 5 BIG}";
+    let huge_list =
+        huge_list.replace("BIG", &String::from_iter((0..28).map(|power| format!(", [5 * 2^{power}] = 1"))));
+    assert_halts(
+        &[Halt::Time],
+        &[
+            "while true do end",
+            "while true do pcall(function() while true do end end) end",
+            "local function f() return f() end f()",
+            "while true do redis.pcall('fail') end",
+            "string.find(('a'):rep(40), ('a*'):rep(20) .. 'b')",
+            "string.gsub(('a'):rep(1e6), '.-b', '')",
+            "for _ in ('('):rep(1e6):gmatch('%b()') do end",
+            "table.insert({}, -2e9, 1)",
+            "local t = {} for i = 1, 90 do t = {t, t} end cjson.encode(t)",
+            "local t = {} for i = 1, 15 do t = {t, t, t, t, t, t} end cmsgpack.pack(t)",
+            // Few instructions, each of which takes long.
+            "local a = ('\\0'):rep(1e6) while a <= a do end",
+            "local a = ('1'):rep(1e6) while a + 1 do end",
+            "local a = ('a'):rep(1e6) while true do local b = a .. a end",
+            "local t = {} for i = 1, 1e4 do t[i] = i end while true do table.concat(t) end",
+            &format!("{huge_list} while true do table.insert(t, 1, 0) end"),
+            &format!("{huge_list} while true do table.remove(t, 1) end"),
+        ],
+    );
+    assert_eq!(run("local t = {} for i = 1, 90 do t = {t, t} end return t"), Err(Halt::Time));
+    assert_eq!(run("return (''):rep(2e9)"), text(""));
+}
+
+#[test]
+fn whatever_takes_much_memory_is_halted() {
+    // On a slow machine, the time may end first.
+    assert_halts(
+        &[Halt::Memory, Halt::Time],
+        &[
+            "local a = 'a' while true do a = a .. a end",
+            "local t = {} for i = 1, 1e3 do t[i] = ('a'):rep(1e5) .. i end",
+            "local a = ('a'):rep(1e5) a:gsub('.', a)",
+            "local a, t = ('a'):rep(1e6), {} for i = 1, 100 do t[i] = a end table.concat(t)",
+        ],
+    );
+    assert_halts(&[Halt::Memory], &["local a = ('a'):rep(2e9)"]);
+}
+
+#[test]
+fn whatever_nests_deeply_is_halted_within_a_small_stack() {
+    let work = || {
+        assert_halts(
+            &[Halt::Depth, Halt::Time],
+            &[
+                "local function f() return 1 + f() end f()",
+                "local function f() pcall(f) end f()",
+                "local function f() string.gsub('a', 'a', f) end f()",
+                "local t = setmetatable({}, {__index = function(t, k) return t[k + 1] .. string.format('') end}) return t[1]",
+                "string.find(('a'):rep(3e5), ('a?'):rep(3e5))",
+                "cmsgpack.unpack(('\\145'):rep(1e5))",
+            ],
+        );
+        assert_eq!(run("local t = {} t[1] = t return t"), Err(Halt::Depth));
+        assert!(
+            error(&format!("return {}1{}", "(".repeat(1000), ")".repeat(1000)))
+                .contains("too many syntax levels")
+        );
+        // The deepest of the libraries, below the deepest of calls.
+        let deepest = "local json = ('['):rep(1000) .. (']'):rep(1000)
+            local function dive(left)
+              if left == 0 then return #cjson.encode(cjson.decode(json)) end
+              local length
+              table.concat({tostring(setmetatable({}, {__tostring = function() length = dive(left - 1) return '' end}))})
+              return length
+            end
+            return dive(190)";
+        assert_eq!(run(deepest), Ok(Reply::Integer(2000)));
+    };
+    // Every thread has twice that.
+    std::thread::Builder::new().stack_size(1 << 20).spawn(work).unwrap().join().unwrap();
+}
+
+#[test]
+fn nothing_catches_the_hosts_halt() {
+    assert_halts(&[Halt::ByHost], &["redis.call('cold')", "redis.pcall('cold')"]);
+}
+
+#[test]
+fn the_scripts_of_a_request_share_one_budget() {
+    let (mut budget, source) = (Budget::default(), b"for i = 1, 1e4 do end");
+    let script = Script { source, keys: &[], arguments: &[], seed: 0 };
+    let ran = (0..200).take_while(|_| ebb_lua::run(&script, &mut Commands::default(), &mut budget).is_ok());
+    assert!((1..100).contains(&ran.count()));
+}
+
+#[test]
+fn a_script_that_would_take_long_to_compile_is_refused() {
+    assert!(error(&format!("local a return a{}", " or a".repeat(40_000))).contains("4,000 of the words"));
+    assert!(error(&" ".repeat(ebb_lua::MAX_SOURCE_BYTES + 1)).contains("256 KiB"));
+    assert_eq!(run(&format!("local a return a{} or 'last'", " or a".repeat(3900))), text("last"));
+}
+
+#[test]
+fn no_script_reaches_files_or_bytecode() {
+    let names = "io debug package require module dofile loadfile load loadstring coroutine print newproxy getfenv setfenv";
+    for name in names.split(' ') {
+        assert!(error(&format!("return {name}")).contains("nonexistent global variable"), "{name}");
+    }
+    assert_eq!(run("return type(string.dump or ('').dump or os.execute or os.getenv)"), text("nil"));
+    for prefix in ["", "#!lua\n"] {
+        assert!(error(&format!("{prefix}\x1bLuaQ\0\x01\x04\x08\x04\x08\0")).contains("Error compiling"));
+    }
+    assert!(error("return unpack({}, -2^31, 2^31 - 1)").contains("too many results"));
+    assert_eq!(run("local t = {} return tostring(t) .. tostring(type) .. tostring(t)"), {
+        text("table: 0x00000001function: 0x00000002table: 0x00000001")
+    });
+}
+
+#[test]
+fn no_script_changes_what_the_next_one_sees() {
+    let tables = "_G string table math redis cjson cmsgpack bit struct os getmetatable(_G) getmetatable('') \
+        getmetatable('').__index rawget(_G,'string')";
+    let changes =
+        ["T.x = 1", "rawset(T, 'x', 1)", "table.insert(T, 1)", "setmetatable(T, {})", "table.sort(T)"];
+    for (table, change) in tables.split_whitespace().flat_map(|table| changes.map(|change| (table, change))) {
+        let source = format!("local T = {table} {change}");
+        assert!(error(&source).contains("Attempt to modify a readonly table"), "{source}");
+    }
+    assert_eq!(run("return select('#', pairs(string))"), Ok(Reply::Integer(1)));
+
+    let look =
+        "return {math.random(1e9), cjson.encode(1/3), tostring({}), true, KEYS, collectgarbage('count')}";
+    let first = run(look);
+    let meddle =
+        "math.randomseed(1) cjson.encode_number_precision(2) tostring(type) redis.setresp(3) KEYS[2] = 'x'";
+    assert_eq!(run(meddle), Ok(Reply::Null));
+    assert_eq!(run(look), first);
+}
+
+#[test]
+fn an_error_names_the_scripts_line() {
+    assert_eq!(error("\n\nreturn redis.call('fail')"), "OOPS it failed script: on @user_script:3.");
+    assert_eq!(error("\nerror('x')"), "ERR user_script:2: x script: on @user_script:2.");
+    assert_eq!(
+        error("#!lua\nx = 1"),
+        "ERR user_script:2: Attempt to modify a readonly table script: on @user_script:2."
+    );
+    assert_eq!(run("return select(2, pcall(redis.call, 'fail'))"), text("OOPS it failed"));
+}
+
+#[test]
+fn thousands_of_values_pass_through_a_call() {
+    assert_eq!(run("return select('#', pcall(unpack, {}, 1, 7000))"), Ok(Reply::Integer(7001)));
+    for count in [100, 7000, 7980, 7990, 7995, 7999] {
+        let list = format!("local t = {{}} for i = 1, {count} do t[i] = 'v' .. i end");
+        for call in ["redis.call", "cmsgpack.pack", "redis.log", "table.insert", "string.find", "pcall"] {
+            let outcome = run(&format!("{list} return {call}(unpack(t))"));
+            assert!(outcome.is_ok() || count > 7000, "{call} with {count}: {outcome:?}");
+        }
+        let outcome = run(&format!("return select('#', cmsgpack.unpack(('\\161a'):rep({count})))"));
+        assert!(outcome == Ok(Reply::Integer(count)) || count > 7000, "{outcome:?}");
+    }
+}
