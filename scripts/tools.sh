@@ -47,8 +47,8 @@ elif ! command -v cargo-nextest >/dev/null; then
   cargo install --locked --root "$tools/cargo" cargo-nextest@0.9.143
 fi
 
-# Unpacked, not installed, because the package would also start a Prometheus server. Debian 13 has promtool apart.
-for program in prometheus promtool; do
+# Unpacked, not installed, because the packages would also start servers. Debian 13 has promtool apart.
+for program in prometheus promtool prometheus-redis-exporter; do
   command -v $program >/dev/null && continue
   echo "installing $program" >&2
   mkdir -p "$tools/debian"
@@ -67,3 +67,13 @@ if [ ! -e "$tools/python/installed" ]; then
   touch "$tools/python/installed"
 fi
 [ -d "$NODE_PATH/redis" ] || npm install --silent --prefix "$tools/node" ioredis redis
+
+# The pinned libraries of regressions/applications, apart from the others.
+pins=(regressions/applications/{requirements.txt,package.json})
+if ! cat "${pins[@]}" | cmp --quiet - "$tools/applications/installed"; then
+  python3 -m venv "$tools/applications"
+  "$tools/applications/bin/pip" install --quiet --disable-pip-version-check --requirement "${pins[0]}"
+  cp "${pins[1]}" "$tools/applications"
+  npm install --silent --ignore-scripts --prefix "$(realpath "$tools/applications")"
+  cat "${pins[@]}" >"$tools/applications/installed"
+fi
