@@ -49,6 +49,12 @@ pub trait Keys {
     fn start_of_life(&mut self) -> Result<Now, ReadError> {
         self.now()
     }
+    /// Whether every key counts as absent, since the run only finds out what to read from the disk.
+    fn is_rehearsal(&self) -> bool {
+        false
+    }
+    /// Counts what the operation has made or worked through, beyond its own size and the values that it has read.
+    fn note_made(&mut self, _bytes: usize) {}
     /// The key's version. Two calls, on any primaries, give the same one only if no write of the key came between them.
     fn watch(&mut self, key: &[u8]) -> u64;
     /// What was kept with a token of `ONCE`, if its window is still open. It is empty if a recovery may have lost it.

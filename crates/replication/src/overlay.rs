@@ -289,6 +289,14 @@ impl<S: Store, R> Keys for View<'_, S, R> {
         self.now()
     }
 
+    fn is_rehearsal(&self) -> bool {
+        self.is_rehearsal
+    }
+
+    fn note_made(&mut self, bytes: usize) {
+        self.bytes_read += bytes;
+    }
+
     fn watch(&mut self, key: &[u8]) -> u64 {
         let stale = *self.overlay.stale_versions.get_or_insert(self.local.watches.count());
         self.local.watches.version(key, stale)

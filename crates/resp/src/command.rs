@@ -17,6 +17,7 @@ pub(crate) use self::expiry::Unit;
 use self::expiry::{Expiry, OnlyIf, When};
 use crate::collection::Invocation;
 use crate::reply::{OK, Reply};
+use crate::script::Script;
 use crate::table::{Keys, keys_of};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +53,7 @@ pub(crate) enum Command {
     /// Needs no data. Inside a transaction it still takes its place among the replies. Encoded.
     Answered(Bytes),
     Collection(Invocation),
+    Script(Box<Script>),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +82,7 @@ impl Command {
             MSet(pairs) | MSetNx(pairs) => keys_of(pairs, 2),
             Answered(_) => keys_of(&[], 1),
             Collection(invocation) => invocation.keys(),
+            Script(script) => keys_of(&script.keys, 1),
         }
     }
 
@@ -90,6 +93,7 @@ impl Command {
                 false
             }
             Collection(invocation) => invocation.verb.may_write(),
+            Script(script) => script.may_write(),
             _ => true,
         }
     }
@@ -99,6 +103,7 @@ impl Command {
         match self {
             Get(_) | MGet(_) | GetDel(_) | GetEx(..) | GetRange(..) | Set { returns_old: true, .. } => true,
             Collection(invocation) => invocation.verb.may_return_values(),
+            Script(_) => true,
             _ => false,
         }
     }
@@ -114,7 +119,7 @@ impl Command {
 
     /// Whether only a run can tell if it adds data.
     pub fn is_judged_by_effects(&self) -> bool {
-        matches!(self, Self::Collection(invocation) if invocation.verb.may_add_data())
+        matches!(self, Self::Collection(_) | Self::Script(_)) && self.may_add_data()
     }
 
     /// The zeros that it may write, beyond all that it carries and reads.
@@ -214,6 +219,7 @@ impl Command {
                 }
                 Reply::Integer(all_absent.into())
             }
+            Self::Script(script) => script.run(keys)?,
             Self::Answered(reply) => Reply::Encoded(reply.clone()),
             Self::Collection(invocation) => invocation.run(keys)?,
         })

@@ -7,7 +7,7 @@ use ebb_protocol::slots::slot_of;
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, OK, Reply};
 use crate::table::{self, Query, Spec, is, unknown_subcommand};
-use crate::{Readiness, Server, glob};
+use crate::{Readiness, Server, glob, script};
 
 /// The Redis release whose replies Ebb's follow. Clients choose their features by it.
 pub(crate) const REDIS_VERSION: &str = "7.2.0";
@@ -32,26 +32,34 @@ pub(crate) enum Asker {
 }
 
 pub(crate) fn answer(query: Query, arguments: &[Bytes], asker: Asker, server: &dyn Server) -> Reply {
-    match (query, arguments) {
-        (Query::Ping, []) => Reply::Status("PONG"),
-        (Query::Ping | Query::Echo, [message]) => Reply::Bulk(message.clone()),
-        (Query::Ping | Query::Echo, _) => Reply::wrong_arity("ping"),
-        (Query::Info, sections) => {
+    match query {
+        Query::Info => {
             // Libraries only ask whether the server is ready.
             if asker == Asker::Nameless {
                 server.refresh_statistics();
             }
-            info(sections, server)
+            info(arguments, server)
         }
-        (Query::Command, arguments) => command(arguments),
-        (Query::Cluster, arguments) => cluster(&arguments[0], &arguments[1..], asker, server),
-        (Query::Config, arguments) => config(&arguments[0], &arguments[1..]),
+        Query::Command => command(arguments),
+        Query::Cluster => cluster(&arguments[0], &arguments[1..], asker, server),
+        Query::Config => config(&arguments[0], &arguments[1..]),
+        Query::Script => script::manage(&arguments[0], &arguments[1..], server.scripts()),
+        Query::Ping | Query::Echo | Query::Select | Query::Nothing => answer_alone(query, arguments),
+    }
+}
+
+/// For those that need no server.
+pub(crate) fn answer_alone(query: Query, arguments: &[Bytes]) -> Reply {
+    match (query, arguments) {
+        (Query::Ping, []) => Reply::Status("PONG"),
+        (Query::Ping | Query::Echo, [message]) => Reply::Bulk(message.clone()),
+        (Query::Ping | Query::Echo, _) => Reply::wrong_arity("ping"),
         (Query::Select, arguments) => match parse_integer(&arguments[0]) {
             Some(0) => OK,
             Some(_) => Reply::error("ERR DB index is out of range"),
             None => NOT_AN_INTEGER,
         },
-        (Query::Nothing, _) => OK,
+        _ => OK,
     }
 }
 
@@ -96,7 +104,7 @@ fn command(arguments: &[Bytes]) -> Reply {
             Reply::Array(table::all().map(|spec| Reply::bulk(spec.name)).collect())
         }
         [name, arguments @ ..] if is(subcommand, "getkeys") => match table::look_up(name, arguments) {
-            Ok(spec) if spec.keys(arguments).next().is_none() => {
+            Ok(spec) if spec.keys(arguments).next().is_none() && !spec.may_lack_keys() => {
                 Reply::error("ERR The command has no key arguments")
             }
             Ok(spec) => Reply::Array(spec.keys(arguments).cloned().map(Reply::Bulk).collect()),

@@ -21,6 +21,7 @@ mod readiness;
 mod reply;
 mod request;
 mod scan;
+mod script;
 mod session;
 mod table;
 mod topology;
@@ -30,6 +31,7 @@ mod watch;
 
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 
 use ebb_protocol::format::Features;
 use ebb_protocol::sharding::Sharding;
@@ -46,6 +48,7 @@ pub use parser::Skimmer;
 pub use readiness::Readiness;
 pub use reply::{Protocol, Reply, command, encode};
 pub use request::Request;
+pub use script::Scripts;
 pub use session::{Role, Session, Step};
 pub use topology::{SPARE_SLOT, SlotRange, Topology};
 pub use watch::KeyState;
@@ -59,6 +62,11 @@ pub trait Server {
     }
     fn features(&self) -> &Features {
         Features::of_process()
+    }
+    /// A process that serves several clusters must keep theirs apart.
+    fn scripts(&self) -> &Scripts {
+        static OF_PROCESS: LazyLock<Scripts> = LazyLock::new(Scripts::default);
+        &OF_PROCESS
     }
     fn topology(&self) -> Topology;
     /// `None` for all.

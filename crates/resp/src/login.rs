@@ -55,12 +55,19 @@ impl Login {
         users.by_name.get(&self.user).is_some_and(|user| user.verifier != self.password)
     }
 
+    pub(crate) fn may_write(&self) -> bool {
+        self.permission == Permission::All
+    }
+
     pub(crate) fn check(&self, spec: &Spec, arguments: &[Bytes]) -> Result<(), Reply> {
         let is_call = |name, subcommand| spec.name == name && is(&arguments[0], subcommand);
         let is_allowed = match self.permission {
             Permission::All => true,
             Permission::ReadOnly => {
-                !spec.writes() && !is_call("client", "kill") && !is_call("slowlog", "reset")
+                !spec.writes()
+                    && !is_call("client", "kill")
+                    && !is_call("slowlog", "reset")
+                    && !is_call("script", "flush")
             }
             Permission::Letters => !spec.needs_auth() || is_call("client", "letter"),
         };

@@ -104,6 +104,7 @@ impl Reply {
             Self::Line(bytes) | Self::BigNumber(bytes) | Self::Double(bytes) | Self::Kept(Kept(bytes)) => {
                 bytes.len()
             }
+            Self::Error(message) => message.len(),
             Self::Array(items) | Self::Set(items) | Self::Pairs(items) | Self::Couples(items) => {
                 items.iter().map(Self::value_bytes).sum()
             }

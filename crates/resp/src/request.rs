@@ -11,6 +11,7 @@ use crate::command::{Command, Draft, MAX_REWRITTEN_BYTES, Stop, lone_get};
 use crate::once::Once;
 use crate::reply::{Protocol, Reply};
 use crate::scan::Page;
+use crate::script::Script;
 use crate::watch::{self, States, Watched};
 
 const WATCH_AGAIN: &str = "UNCERTAIN not run: this client has changed its gateway; start again from WATCH";
@@ -89,6 +90,13 @@ impl Request {
         let (slot, bytes) = (slot_of(&key), key.len() + value.len());
         let set = Command::plain_set(key, value);
         Self { name: "set", slot, protocol: Protocol::Resp2, bytes, work: Work::One(set.into()), seed: 0 }
+    }
+
+    /// An `EVAL` with at least one key, for the simulator.
+    pub fn eval(source: Bytes, keys: Vec<Bytes>, arguments: Vec<Bytes>) -> Self {
+        let (slot, bytes) = (slot_of(&keys[0]), source.len());
+        let script = Command::Script(Script { source, keys, arguments, is_read_only: false }.into());
+        Self { name: "eval", slot, protocol: Protocol::Resp2, bytes, work: Work::One(script.into()), seed: 0 }
     }
 
     /// Every copy of a request must get the same seed, so that it has the reply of its preview.

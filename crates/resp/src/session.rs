@@ -5,7 +5,6 @@ use ebb_protocol::slots::{MAX_KEY_BYTES, slot_of};
 use ebb_protocol::users::{DEFAULT_USER, PROXY_USER};
 use serde::{Deserialize, Serialize};
 
-use crate::Server;
 use crate::command::Command;
 use crate::discovery::{self, Asker, REDIS_VERSION};
 use crate::inspection::{Inspection, Verb};
@@ -18,6 +17,7 @@ use crate::scan::Page;
 use crate::table::{self, Control, Data, Kind, Query, Spec, is, unknown_subcommand};
 use crate::transaction::Transaction;
 use crate::watch::{KeyState, Watches};
+use crate::{Server, script};
 
 const MAX_CLIENT_NAME_BYTES: usize = 1024;
 const EXEC_ABORT: &str = "EXECABORT Transaction discarded because of previous errors.";
@@ -290,6 +290,9 @@ impl Session {
             return Err(Reply::error(server.readiness().refusal()));
         }
         spec.check_is_on(server.features())?;
+        let may_write = self.login.as_ref().is_some_and(Login::may_write);
+        let script = script::resolve(spec, &mut arguments, may_write, server)?;
+        let (spec, size) = script.map_or((spec, size), |spec| (spec, Size::of(&arguments)));
         self.logs_in_in_lower_case |= self.login.is_none() && matches!(&name[..], b"auth" | b"hello");
         let slot = match (common_slot(spec, &arguments), spec.kind) {
             (Err(refusal), Kind::Data(data @ (Data::MGet | Data::Del | Data::Exists)))
@@ -325,6 +328,9 @@ impl Session {
             {
                 return Err(not_in_a_transaction(spec));
             }
+            Kind::Query(Query::Script) if self.transaction.is_some() && is(&arguments[0], "show") => {
+                return Err(not_in_a_transaction(spec));
+            }
             Kind::Query(query) => Command::Answered(
                 discovery::answer(query, &arguments, self.asker(), server).to_bytes(self.protocol),
             )
@@ -337,8 +343,8 @@ impl Session {
         }
         Ok(match (call, slot) {
             (Call { command: Command::Answered(reply), .. }, _) => Step::Reply(reply),
-            (call, Some(slot)) => self.run(slot, size, Work::One(call)),
-            (call, None) => unreachable!("{call:?} has a key"),
+            // A script with no keys may run anywhere.
+            (call, slot) => self.run(slot.unwrap_or(0), size, Work::One(call)),
         })
     }
 
@@ -359,7 +365,7 @@ impl Session {
         };
         spec.check_is_on(server.features())?;
         arguments.drain(..3);
-        if common_slot(spec, &arguments)? != Some(once.token.slot) {
+        if common_slot(spec, &arguments)?.is_some_and(|slot| slot != once.token.slot) {
             return Err(CROSS_SLOT);
         }
         once.cover(spec.name, &arguments);

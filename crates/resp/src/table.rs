@@ -11,6 +11,7 @@ use crate::collection::{self, Verb};
 use crate::command::Unit;
 use crate::parser::parse_integer;
 use crate::reply::{Reply, excerpt};
+use crate::script::Form;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -21,6 +22,17 @@ pub(crate) enum Kind {
     Unwatch,
     Query(Query),
     Control(Control),
+}
+
+impl Kind {
+    /// What it waits for, if the release before lacks it.
+    fn feature(self) -> Option<Feature> {
+        match self {
+            Self::Data(Data::Collection(_)) => Some(Feature::Collections),
+            Self::Data(Data::Eval(_)) | Self::Query(Query::Script) => Some(Feature::Scripts),
+            _ => None,
+        }
+    }
 }
 
 /// Runs on the shard of its keys.
@@ -53,20 +65,16 @@ pub(crate) enum Data {
     Ttl(Unit),
     Persist,
     Collection(Verb),
+    Eval(Form),
 }
 
 impl Data {
     pub fn name(self) -> &'static str {
         all().find(|spec| spec.kind == Kind::Data(self)).map_or("", |spec| spec.name)
     }
-
-    /// What it waits for, if the release before lacks it.
-    fn feature(self) -> Option<Feature> {
-        matches!(self, Self::Collection(_)).then_some(Feature::Collections)
-    }
 }
 
-/// Answered on the spot, and changes nothing.
+/// Answered on the spot, and changes no key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Query {
     Ping,
@@ -76,6 +84,7 @@ pub(crate) enum Query {
     Cluster,
     Config,
     Select,
+    Script,
     /// Asks for something that always holds in Ebb.
     Nothing,
 }
@@ -141,6 +150,13 @@ pub(crate) const fn data(
     Spec { name, kind: Kind::Data(data), arity, keys, flags }
 }
 
+/// It has no flag `write`, since that depends on the script.
+const fn eval(name: &'static str, is_by_hash: bool, is_read_only: bool) -> Spec {
+    let flags: &[_] =
+        if is_read_only { &["readonly", "no_mandatory_keys"] } else { &["noscript", "no_mandatory_keys"] };
+    data(name, Data::Eval(Form { is_by_hash, is_read_only }), -3, KeyLayout::Counted(1), flags)
+}
+
 const fn query(name: &'static str, query: Query, arity: i64) -> Spec {
     Spec { name, kind: Kind::Query(query), arity, keys: KeyLayout::None, flags: ANY_TIME }
 }
@@ -153,6 +169,8 @@ const fn control(name: &'static str, control: Control, arity: i64, flags: &'stat
 static COMMANDS: &[Spec] = &[
     data("set", Data::Set, -3, KeyLayout::First, WRITE),
     data("get", Data::Get, 2, KeyLayout::First, READ),
+    eval("evalsha", true, false),
+    eval("eval", false, false),
     data("incr", Data::Incr, 2, KeyLayout::First, WRITE),
     data("incrby", Data::IncrBy, 3, KeyLayout::First, WRITE),
     data("del", Data::Del, -2, KeyLayout::All, WRITE),
@@ -186,6 +204,8 @@ static COMMANDS: &[Spec] = &[
     data("expiretime", Data::Ttl(Unit::UnixSeconds), 2, KeyLayout::First, READ),
     data("pexpiretime", Data::Ttl(Unit::UnixMillis), 2, KeyLayout::First, READ),
     data("persist", Data::Persist, 2, KeyLayout::First, WRITE),
+    eval("evalsha_ro", true, true),
+    eval("eval_ro", false, true),
     Spec { name: "once", kind: Kind::Once, arity: -3, keys: KeyLayout::First, flags: WRITE },
     control("multi", Control::Multi, 1, ANY_TIME),
     control("exec", Control::Exec, 1, ANY_TIME),
@@ -205,6 +225,7 @@ static COMMANDS: &[Spec] = &[
     query("config", Query::Config, -2),
     control("dbsize", Control::DbSize, 1, ANY_TIME),
     control("slowlog", Control::Slowlog, -2, ANY_TIME),
+    query("script", Query::Script, -2),
     query("select", Query::Select, 2),
     query("readonly", Query::Nothing, 1),
     query("readwrite", Query::Nothing, 1),
@@ -272,14 +293,18 @@ impl Spec {
         self.flags.contains(&"write")
     }
 
+    pub fn may_lack_keys(&self) -> bool {
+        self.flags.contains(&"no_mandatory_keys")
+    }
+
     pub fn takes(&self, arguments: usize) -> bool {
         let words = arguments as i64 + 1;
         if self.arity < 0 { words >= -self.arity } else { words == self.arity }
     }
 
     pub fn check_is_on(&self, features: &Features) -> Result<(), Reply> {
-        match self.kind {
-            Kind::Data(data) if data.feature().is_some_and(|feature| !features.has(feature)) => {
+        match self.kind.feature() {
+            Some(feature) if !features.has(feature) => {
                 let name = self.name;
                 Err(Reply::error(format!(
                     "ERR '{name}' is new in this release, and waits for `ebb upgrade --finalize`"
@@ -330,6 +355,7 @@ impl Spec {
         let (category, access): (_, &[_]) = match self.flags[0] {
             "write" => ("@write", &["RW", "access", "update"]),
             "readonly" => ("@read", &["RO", "access"]),
+            "noscript" => ("@scripting", &["RW", "access", "update"]),
             _ if self.keys != KeyLayout::None => ("@transaction", &["RO"]),
             _ => ("@connection", &[]),
         };

@@ -51,10 +51,15 @@ fn values(command: &Command) -> impl Iterator<Item = &Bytes> {
         Set { value, .. } | SetRange(.., value) | DelIfEq(_, value) | AddFloat(_, value) => {
             (std::slice::from_ref(value), None)
         }
+        Script(script) => (std::slice::from_ref(&script.source), None),
         MSet(pairs) | MSetNx(pairs) => (pairs.get(1..).unwrap_or_default(), None),
         _ => (&[][..], None),
     };
-    let words = if let Collection(invocation) = command { &invocation.words[..] } else { &[] };
+    let words = match command {
+        Collection(invocation) => &invocation.words[..],
+        Script(script) => &script.arguments,
+        _ => &[],
+    };
     own.iter().step_by(2).chain(expected).chain(words)
 }
 

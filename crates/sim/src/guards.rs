@@ -123,6 +123,16 @@ pub fn tokens(seed: u64) -> Result<Summary, Broken> {
     salvage::play(scenario)
 }
 
+/// An ordinary seed with scripts, in which members also crash and shards split.
+pub fn scripts(seed: u64) -> Result<Summary, Broken> {
+    let mut scenario = Scenario::random(seed);
+    scenario.conditions.runs_scripts = true;
+    if let Plot::Storm { faults, .. } = &mut scenario.plot {
+        faults.extend([Fault::Crash(Reach::Member), Fault::Split(SplitFault::Sudden)]);
+    }
+    salvage::play(scenario)
+}
+
 /// An ordinary seed with locks and watches. Either any times of day jump, or all the clocks of one machine do.
 pub fn expiry(seed: u64) -> Result<Summary, Broken> {
     let mut scenario = Scenario::random(seed);

@@ -58,6 +58,8 @@ pub struct Conditions {
     pub uses_tokens: bool,
     /// Requests watch their keys, and use locks that expire.
     pub uses_locks: bool,
+    /// Requests run Lua scripts, and many of their reads are cold.
+    pub runs_scripts: bool,
 }
 
 impl Conditions {
@@ -74,6 +76,7 @@ impl Conditions {
         loses_disks_freely: false,
         uses_tokens: false,
         uses_locks: false,
+        runs_scripts: false,
     };
 }
 
@@ -107,6 +110,7 @@ impl Scenario {
             loses_disks_freely: random.random_bool(0.15),
             uses_tokens: false,
             uses_locks: false,
+            runs_scripts: false,
         };
         let kinds = random.random_range(2..=10);
         let plot = Plot::Storm {

@@ -1,6 +1,7 @@
 //! Sends the same generated commands to Ebb and to a real Valkey or Redis server, and compares the replies byte for byte.
 
 mod collections;
+mod scripts;
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
@@ -323,7 +324,7 @@ fn read_reply(input: &mut impl BufRead) -> String {
     assert!(input.read_until(b'\n', &mut line).unwrap() > 0, "the connection closed");
     let mut reply = String::from_iter(line.iter().copied().map(char::from));
     match (line[0], reply[1..].trim().parse::<usize>()) {
-        (b'$', Ok(length)) => {
+        (b'$' | b'=', Ok(length)) => {
             let mut bytes = vec![0; length + 2];
             input.read_exact(&mut bytes).unwrap();
             reply.extend(bytes.into_iter().map(char::from));

@@ -12,6 +12,7 @@ mod pipelining;
 mod proxy;
 mod redis_py;
 mod scanning;
+mod scripts;
 mod stock;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,5 +1,6 @@
 //! `ebb gateway`. Each runs in a home of its own, as on an application's machine.
 
+mod scripts;
 mod serving;
 #[path = "../support/mod.rs"]
 mod support;

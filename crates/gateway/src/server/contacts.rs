@@ -77,6 +77,7 @@ pub struct Contacts {
     pub loops: Arc<Loops>,
     pub outlook: watch::Sender<Outlook>,
     pub kept_replies: KeptReplies,
+    pub scripts: ebb_resp::Scripts,
     pub statistics: Statistics,
     /// The latest whole one, with when the next may begin.
     pub key_count: watch::Sender<Option<(KeyCount, Instant)>>,
@@ -185,6 +186,7 @@ impl Contacts {
             loops: Arc::new(Loops::new(gateway.threads.clone(), gateway.last_service)),
             outlook: watch::Sender::new(outlook),
             kept_replies: KeptReplies::default(),
+            scripts: Default::default(),
             statistics: Statistics::default(),
             key_count: watch::Sender::default(),
             runtime: Handle::current(),

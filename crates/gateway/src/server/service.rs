@@ -12,7 +12,7 @@ use ebb_protocol::operation::{Outcome, Session};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::users::Users;
 use ebb_protocol::{MemberId, Time};
-use ebb_resp::{Protocol, Readiness, Request, Server, Topology};
+use ebb_resp::{Protocol, Readiness, Request, Scripts, Server, Topology};
 use mio::net::{TcpListener, TcpStream};
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
@@ -206,6 +206,10 @@ impl Server for Front<'_> {
 
     fn gateways_password(&self) -> Option<&str> {
         Some(&self.service.contacts.post.password)
+    }
+
+    fn scripts(&self) -> &Scripts {
+        &self.service.contacts.scripts
     }
 
     fn topology(&self) -> Topology {

@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
+use ebb_net::frame;
 use mio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -102,17 +103,26 @@ impl Service {
         }
     }
 
-    /// For the successor's [`Service::inherit_introductions`], which its new connections need.
+    /// For the successor's [`Service::inherit_introductions`], which its new connections need. Any scripts follow the
+    /// JSON. There are none before the finalize, so the release before gets none.
     pub fn introductions(&self) -> Vec<u8> {
         let all = self
             .contacts
             .post
             .moves(|moves, now| (moves.predecessors.introductions(.., now), moves.watches.all_heard(now)));
-        serde_json::to_vec(&all).expect("they have no map")
+        let mut bytes = serde_json::to_vec(&all).expect("they have no map");
+        let scripts = self.contacts.scripts.sources();
+        if scripts.iter().any(|sources| !sources.is_empty()) {
+            frame::encode(&scripts, &mut bytes).expect("they are far below a frame");
+        }
+        bytes
     }
 
     pub fn inherit_introductions(&self, introductions: &[u8]) -> io::Result<()> {
-        let (all, watches) = serde_json::from_slice(introductions)?;
+        let mut json = serde_json::Deserializer::from_slice(introductions).into_iter();
+        let (all, watches) = json.next().ok_or(io::ErrorKind::UnexpectedEof)??;
+        let scripts = frame::decode(&introductions[json.byte_offset()..]).map_err(io::Error::other)?;
+        scripts.into_iter().for_each(|(sources, _)| self.contacts.scripts.inherit(sources));
         self.contacts.post.moves(|moves, now| {
             moves.predecessors.inherit(all, now);
             moves.watches.receive(watches, now);

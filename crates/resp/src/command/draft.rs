@@ -5,6 +5,7 @@
 
 mod any;
 mod collections;
+mod scripts;
 mod strings;
 
 use std::cell::Cell;
@@ -25,6 +26,7 @@ use self::collections::Unpacked;
 pub(crate) use self::strings::{Text, lone_get};
 use crate::collection::{Meter, Word};
 use crate::reply::Reply;
+use crate::script::Usage;
 
 /// A short request can name a large value many times, so the values in one reply have their own cap.
 pub(crate) const MAX_REPLY_BYTES: usize = 64 << 20;
@@ -66,6 +68,7 @@ pub(crate) struct Draft<'a> {
     arena: &'a Bump,
     meter: Meter<'a>,
     held_bytes: usize,
+    pub scripts: Usage,
     seed: u64,
     random: Option<SmallRng>,
     tokens: HashMap<Token, Bytes>,
@@ -95,6 +98,7 @@ impl<'a> Draft<'a> {
             arena: &arena,
             meter: Meter(&work),
             held_bytes: 0,
+            scripts: Usage::default(),
             seed,
             random: None,
             tokens: HashMap::new(),
@@ -169,7 +173,12 @@ impl<'a> Draft<'a> {
     fn rewrite(&mut self, key: Bytes, value: Value) -> Result<(), Stop> {
         let bytes = value.size();
         let replaced = self.write(key, Some(value)).map_or(0, |value| value.size());
-        self.rewritten_bytes += bytes.saturating_sub(replaced);
+        self.count_written(bytes.saturating_sub(replaced))
+    }
+
+    /// For bytes that the request didn't carry.
+    pub fn count_written(&mut self, bytes: usize) -> Result<(), Stop> {
+        self.rewritten_bytes += bytes;
         if self.rewritten_bytes > MAX_REWRITTEN_BYTES {
             return Err(Stop::Limit("ERR request writes too much: change at most 32 MiB of values at once"));
         }

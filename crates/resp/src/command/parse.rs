@@ -8,6 +8,7 @@ use super::{Command, Condition};
 use crate::collection::Invocation;
 use crate::parser::parse_integer;
 use crate::reply::{NOT_AN_INTEGER, Protocol, Reply, SYNTAX_ERROR, excerpt};
+use crate::script::Script;
 use crate::table::{Data, is};
 
 const OTHER_CONDITIONS: [&str; 3] = ["ifne", "ifdeq", "ifdne"];
@@ -103,6 +104,7 @@ fn parse(kind: Data, mut words: Vec<Bytes>) -> Result<Command, Mistake> {
         }
         (Data::Persist, [key]) => Command::Persist(take(key)),
         (Data::Ttl(unit), [key]) => Command::Ttl(take(key), unit),
+        (Data::Eval(form), _) => Command::Script(Script::parse(form, words)?.into()),
         (Data::Collection(verb), _) => Command::Collection(Invocation::parse(verb, words)?),
         _ => unreachable!("the table has the arity of {kind:?}"),
     })

@@ -47,7 +47,7 @@ fn what_ebb_lacks_is_refused_by_name_and_aborts_a_transaction() {
         "BLPOP k 0",
         "XADD k * f v",
         "SET k v IFNE w",
-        "EVAL x 0",
+        "FCALL x 0",
         "PUBLISH k v",
         "CLUSTER FAILOVER",
         "CONFIG SET save x",

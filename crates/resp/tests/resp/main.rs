@@ -5,4 +5,5 @@ mod collections;
 mod commands;
 mod expiry;
 mod once;
+mod scripts;
 mod support;

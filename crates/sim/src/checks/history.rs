@@ -297,6 +297,7 @@ mod tests {
                 value_bytes: 0,
                 token: None,
                 uses_lock: false,
+                runs_a_script: false,
                 parted: Parted::default(),
             },
             Default::default(),
@@ -332,6 +333,7 @@ mod tests {
                 value_bytes: 0,
                 token: None,
                 uses_lock: false,
+                runs_a_script: false,
                 parted: Parted::default(),
             };
             history.sent(&access, Default::default());

@@ -6,6 +6,7 @@
 pub mod gateways;
 pub mod locks;
 pub mod pipelines;
+mod scripts;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -113,6 +114,7 @@ pub struct Access {
     /// It also adds one to a counter beside the key, once for each such number.
     pub token: Option<u64>,
     pub uses_lock: bool,
+    pub runs_a_script: bool,
     #[serde(skip)]
     pub parted: Parted,
 }
@@ -153,6 +155,9 @@ impl Operation for Access {
             .uses_lock
             .then(|| locks::try_lock(keys, &self.key, wrote.then_some(self.cookie)))
             .transpose()?;
+        if self.runs_a_script {
+            scripts::transfer(keys, &self.key, wrote.then_some(self.cookie), found.count + u64::from(wrote))?;
+        }
         Ok(Seen { cookie: self.cookie, found, wrote, counted, lock })
     }
 }

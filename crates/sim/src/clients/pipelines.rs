@@ -156,10 +156,12 @@ impl World {
             let (key, value_bytes) = (step.key.clone(), self.env.conditions.value_bytes);
             let has_token = self.env.conditions.uses_tokens && step.kind != Kind::Read;
             let token = has_token.then(|| token_of(since.saturating_sub(self.env.up_to(millis(5000)))));
-            let uses_lock = self.env.conditions.uses_locks;
+            let (uses_lock, runs_a_script) =
+                (self.env.conditions.uses_locks, self.env.conditions.runs_scripts);
             self.checks.expiries.sent.extend(uses_lock.then_some((cookie, since)));
             let parted = self.checks.history.parted.clone();
-            let operation = Access { cookie, key, kind: step.kind, value_bytes, token, uses_lock, parted };
+            let operation =
+                Access { cookie, key, kind: step.kind, value_bytes, token, uses_lock, runs_a_script, parted };
             debug!("{operation:?}, at {place} in pipeline {id}, goes to gateway {to}");
             self.checks.history.sent(&operation, (id, place, to));
             let primary = gateway.routes.primary(ebb_protocol::slots::slot_of(&step.key));

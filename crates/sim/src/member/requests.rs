@@ -30,10 +30,12 @@ impl World {
         let (process, env) = self.running(id);
         match input {
             LinkInput::Request(forward, token) => {
-                let (copy, is_cold) = (forward.id, env.chance(COLD));
+                // The read that misses may be any of a script's.
+                let (chance, reads) = if env.conditions.runs_scripts { (8.0 * COLD, 12) } else { (COLD, 2) };
+                let (copy, is_cold) = (forward.id, env.chance(chance));
                 if is_cold {
                     let read = env.up_to(env.conditions.sync);
-                    process.node.store_mut().miss_after(copy.request % 2);
+                    process.node.store_mut().miss_after(copy.request % reads);
                     env.remind(process.id, read, Input::Gateway(link, LinkInput::ReadsDone));
                 }
                 process.owed.insert((link, copy.request, copy.copy), Some(token));

@@ -17,6 +17,7 @@ mod quick;
 mod recovery;
 mod reports;
 mod rollouts;
+mod scripts;
 mod stores;
 mod tokens;
 mod voters;

@@ -1,0 +1,28 @@
+//! What a script needs of a draft beyond its commands. It may make far more than its request carried.
+
+use bytes::Bytes;
+
+use super::{Draft, Stop};
+
+impl Draft<'_> {
+    pub fn is_rehearsal(&self) -> bool {
+        self.keys.is_rehearsal()
+    }
+
+    pub fn read_ahead(&mut self, key: &Bytes) -> Result<(), Stop> {
+        self.value(key).map(drop)
+    }
+
+    pub fn read_bytes(&self) -> usize {
+        self.read_bytes
+    }
+
+    /// Those that the request didn't carry.
+    pub fn written_bytes(&self) -> usize {
+        self.rewritten_bytes
+    }
+
+    pub fn note_made(&mut self, bytes: usize) {
+        self.keys.note_made(bytes);
+    }
+}

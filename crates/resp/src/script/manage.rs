@@ -1,0 +1,31 @@
+//! `SCRIPT`, which a gateway answers from its own cache.
+
+use bytes::Bytes;
+
+use super::{NO_SCRIPT, Scripts, flags};
+use crate::reply::{OK, Reply};
+use crate::table::{is, unknown_subcommand};
+
+pub(crate) fn manage(subcommand: &[u8], arguments: &[Bytes], scripts: &Scripts) -> Reply {
+    match arguments {
+        [source] if is(subcommand, "load") => {
+            let mistake =
+                flags::says_no_writes(source).err().or_else(|| ebb_lua::check(source).map(Reply::error));
+            mistake.unwrap_or_else(|| Reply::bulk(scripts.load(source)))
+        }
+        [_, ..] if is(subcommand, "exists") => Reply::Array(
+            arguments.iter().map(|hash| Reply::Integer(scripts.get(hash).is_some().into())).collect(),
+        ),
+        [hash] if is(subcommand, "show") => scripts.get(hash).map_or(Reply::error(NO_SCRIPT), Reply::Bulk),
+        [mode] if is(subcommand, "flush") && !is(mode, "sync") && !is(mode, "async") => {
+            Reply::error("ERR SCRIPT FLUSH only support SYNC|ASYNC option")
+        }
+        [] | [_] if is(subcommand, "flush") => {
+            scripts.flush();
+            OK
+        }
+        // None runs for long enough.
+        [] if is(subcommand, "kill") => Reply::error("NOTBUSY No scripts in execution right now."),
+        _ => unknown_subcommand("SCRIPT", subcommand),
+    }
+}

@@ -1,0 +1,59 @@
+//! Beside each key there can be four *accounts*, among which a real Lua script moves money at each write.
+//!
+//! It names two of them in `KEYS`, so the others aren't read ahead. It also counts its runs, which must keep step with the
+//! key's own count of writes.
+
+use bytes::Bytes;
+use ebb_protocol::operation::{Keys, Operation};
+use ebb_protocol::store::ReadError;
+use ebb_replication::Cookie;
+use ebb_resp::{Reply, Request};
+
+use crate::verdict::require;
+
+const TOTAL: i64 = 400;
+/// If `pcall` caught a cold read, the account would be opened again, and the total would change.
+const TRANSFER: &str = "
+    local tag, mode, balances = ARGV[1], ARGV[2], {}
+    for number = 1, 4 do
+      local is_read, balance = pcall(redis.call, 'get', tag .. number)
+      balances[number] = is_read and tonumber(balance) or 100
+    end
+    if mode ~= 'read' then
+      local from, to = math.random(4), math.random(4)
+      local amount = math.random(0, balances[from])
+      balances[from] = balances[from] - amount
+      redis.call('set', tag .. from, balances[from])
+      if mode == 'overreach' then
+        pcall(string.rep, 'a', 1e9)
+      end
+      balances[to] = balances[to] + amount
+      redis.call('set', tag .. to, balances[to])
+      redis.pcall('incr', tag .. 'runs')
+    end
+    return {balances[1] + balances[2] + balances[3] + balances[4], tonumber(redis.call('get', tag .. 'runs')) or 0}";
+
+/// `writes` counts this request's too.
+pub fn transfer(
+    keys: &mut dyn Keys,
+    key: &[u8],
+    writer: Option<Cookie>,
+    writes: u64,
+) -> Result<(), ReadError> {
+    let name = |last: &str| Bytes::from([b"{", key, b"}account", last.as_bytes()].concat());
+    let mut run = |mode: &'static str| {
+        let mut request =
+            Request::eval(TRANSFER.into(), vec![name("1"), name("2")], vec![name(""), mode.into()]);
+        request.seed(writer.unwrap_or(0));
+        request.run(keys)
+    };
+    // It meets a limit between its debit and its credit.
+    let halted = writer.filter(|writer| writer.is_multiple_of(8)).map(|_| run("overreach")).transpose()?;
+    let books = run(if writer.is_some() { "move" } else { "read" })?;
+    if !keys.is_rehearsal() {
+        let expected = Reply::Array(vec![Reply::Integer(TOTAL), Reply::Integer(writes as i64)]);
+        require!(Linearizable, books == expected, "the books of {key:?} show {books:?}, not {expected:?}");
+        require!(Invariant, matches!(halted, None | Some(Reply::Error(_))), "no limit stopped {halted:?}");
+    }
+    Ok(())
+}
