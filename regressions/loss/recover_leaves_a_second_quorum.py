@@ -14,10 +14,13 @@ from harness import *
 
 control, blip = "--control" in sys.argv, "--blip" in sys.argv
 with Lab() as lab:
-    lab.ebb("up", "--hosts", "a=1,b=1,c=1,d=2,e=2")
+    lab.ebb("up", "--hosts", "none")
     boxes = {f"a-0{zone}": zone for zone in "abc"}
     agents = [lab.agent(name, name, zone) for name, zone in boxes.items()]
-    lab.until(lambda: len(lab.get("hosts")) == 10, 10)
+    lab.until(lambda: len(lab.get("hosts")) == 3, 10)
+    # So the three are a replica set, and could serve a shard by themselves.
+    lab.create(members=3, coordinators=3)
+    lab.ebb("up", "--hosts", "a=1,b=1,c=1,d=2,e=2")
     lab.create(members=10)
     # This leaves two former coordinators, which keep their logs.
     lab.create(members=10, coordinators=3)
