@@ -18,14 +18,14 @@ def ports_from(main):
 class FarHost:
     """Starts a cluster of five, with host e-1 in a network namespace of its own. Needs root and nft."""
 
-    def __init__(self, lab):
+    def __init__(self, lab, others="a=1,b=1,c=1,d=1", **spec):
         lab.children.append(holder := subprocess.Popen(["unshare", "--net", "sleep", "200"]))
         lab.until(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != os.readlink("/proc/self/ns/net"), 5)
         self.inside = f"nsenter --net=/proc/{holder.pid}/ns/net"
         run(f"ip link add near type veth peer name far netns {holder.pid}")
         run("ip address add 10.9.0.1/24 dev near && ip link set near up")
         run(f"{self.inside} sh -c 'ip address add {FAR}/24 dev far && ip link set far up && ip link set lo up'")
-        lab.ebb("up", "--hosts", "a=1,b=1,c=1,d=1", "--listen", "10.9.0.1:7000")
+        lab.ebb("up", "--hosts", others, "--listen", "10.9.0.1:7000")
         wrapper = lab.root / "ebb-inside"
         wrapper.write_text(f'#!/bin/sh\nexec {self.inside} {EBB} "$@"\n')
         wrapper.chmod(0o700)
@@ -33,7 +33,7 @@ class FarHost:
         lab.agent("e", "e-1", "e", FAR)
         harness.EBB = EBB
         lab.until(lambda: len(lab.get("hosts")) == 5, 10)
-        lab.create(members=5)
+        lab.create(members=5, **spec)
         lab.load(1)
 
         self.gateway = urllib.parse.urlparse(next(u for u in lab.json("endpoint", "db", "--all")["urls"] if FAR in u))
