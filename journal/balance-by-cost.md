@@ -47,3 +47,5 @@ Our first test of flapping forbade any shard's return to a set. It failed on the
 
 A member must be over 15% above the mean at three reviews in a row, which is a minute, or for a second for each 5 MiB of a mean shard. That is ten minutes at 2.9 GB, so a wandering hot spot keeps copies running for a few percent of the time.
 Nothing moves while the cluster is paused, changing, short of a member or under maintenance.
+
+On 15 real members, 12 hot tags all began on one (`hot_tags_stay_on_one_member`). The first moved after 89 s, and every pod was deleted just then. Five seconds later no member held over 4, with no new set, and every count was exact.
