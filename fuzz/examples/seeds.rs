@@ -38,6 +38,19 @@ fn main() {
         let input = [script.as_bytes(), b"{\"a\": [1.5, \"\\u00e9\"]}", b"(%w+)[^%s]-%b()%f[a]"].join(SEPARATOR);
         save("lua", &number.to_string(), &input);
     }
+    let collections: [(&[u8], &str); 4] = [
+        (b"\x01\0f\x01\x001", "HSET k g 2 f 3;HINCRBY k f 2;HSCAN k 0 MATCH *;HRANDFIELD k -2 WITHVALUES;HPEXPIRE k 9 FIELDS 1 g;HDEL k f"),
+        (b"\x01\0a", "SADD k b 1;SPOP k 1;SUNIONSTORE {k}2 k k;SMOVE k {k}2 b;SINTERCARD 2 k {k}2 LIMIT 1"),
+        (b"\x01\0a\0\0\0\0\0\0\xf0?", "ZADD k GT 2 b;ZRANGE k (1 inf BYSCORE LIMIT 0 1;ZUNIONSTORE k 1 k WEIGHTS 2;ZRANK k b"),
+        (b"\x01\0a", "RPUSH k a b;LMOVE k k LEFT RIGHT;LREM k -2 a;LPOS k b RANK -1;LTRIM k 0 1;RENAME k {k}2"),
+    ];
+    for (number, (elements, commands)) in collections.into_iter().enumerate() {
+        let commands = format!("{commands};MULTI;{commands};EXEC;").replace(';', "\n");
+        for (name, packed) in [("new", Vec::new()), ("packed", [b"\0\x01\0\0\0", elements].concat())] {
+            let input = [&[number as u8], &packed[..], SEPARATOR, commands.as_bytes()].concat();
+            save("collection", &format!("{name}{number}"), &input);
+        }
+    }
     save("handshake", "hello", &[&[6, 40, 1, 1, 0, 1, 7, 2, 7, 0][..], &[7; 32]].concat());
     save("coordinator_log", "bootstrap", &bodies_of(&coordinator_log(), 16, usize::MAX));
     for writes in [3, 300] {

@@ -98,19 +98,17 @@ impl Output {
 
     /// Its deadline is in Unix time.
     fn key(&mut self, key: &[u8], value: &Value) -> io::Result<()> {
-        let deadline = value.header.deadline.map(|deadline| deadline.to_string());
-        let (deadline, value_type) = (deadline.as_ref().map(String::as_bytes), value.header.value_type);
-        if value_type == ValueType::String {
-            let expiry = deadline.into_iter().flat_map(|deadline| [b"PXAT", deadline]);
+        if value.header.value_type == ValueType::String {
+            let deadline = value.header.deadline.map(|deadline| deadline.to_string());
+            let expiry = deadline.iter().flat_map(|deadline| [&b"PXAT"[..], deadline.as_bytes()]);
             let words = Vec::from_iter([b"SET", key, &value.bytes].into_iter().chain(expiry));
             return self.out.write_all(&command(&words)).map(|()| self.keys += 1);
         }
         let unreadable = || io::Error::other(format!("this release cannot read {}", key.escape_ascii()));
-        let elements = ebb_resp::command_for(key, value_type, &value.bytes).ok_or_else(unreadable)?;
+        let making = ebb_resp::commands_for(key, value).ok_or_else(unreadable)?;
         // A transaction, so that a cut export leaves no key without its deadline.
-        let expiry = deadline.map(|deadline| command(&[b"PEXPIREAT", key, deadline])).unwrap_or_default();
-        let commands = [command(&["MULTI"]), command(&[b"DEL", key]), elements, expiry, command(&["EXEC"])];
-        commands.iter().try_for_each(|command| self.out.write_all(command)).map(|()| self.keys += 1)
+        let commands = [vec![command(&["MULTI"]), command(&[b"DEL", key])], making, vec![command(&["EXEC"])]];
+        commands.iter().flatten().try_for_each(|command| self.out.write_all(command)).map(|()| self.keys += 1)
     }
 
     fn cut_short(&self) -> String {

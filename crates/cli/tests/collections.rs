@@ -82,6 +82,18 @@ fn filled(client: &mut Connection) -> BTreeMap<String, (Value, bool)> {
     all
 }
 
+/// Returns whether the server has such deadlines. [`contents`] leaves the key out.
+fn give_a_field_a_deadline(client: &mut Connection) -> bool {
+    call(client, "HSET Fields lasting v ending w");
+    !matches!(call(client, &format!("HPEXPIREAT Fields {DEADLINE} FIELDS 1 ending")), Value::Error(_))
+}
+
+fn has_a_fields_deadline(client: &mut Connection) -> bool {
+    assert_eq!(call(client, "TTL Fields"), Value::Integer(-1));
+    let Value::Array(ends) = call(client, "HPEXPIRETIME Fields FIELDS 2 lasting ending") else { panic!() };
+    matches!(ends[..], [Value::Integer(-1), Value::Integer(end)] if (end - DEADLINE).abs() < 600_000)
+}
+
 /// Each turn adds a member to a set, pops one at random, and records it in the other three types.
 fn write_until(url: &str, tag: &str, turns: &AtomicUsize, stop: &AtomicBool) {
     let (mut client, mut tokens) = (log_in_as_proxy(url), 0..);
@@ -150,9 +162,14 @@ fn each_type_outlasts_a_split_and_a_shrink_with_every_pod_deleted_and_expires_wi
         .for_each(|key| assert_eq!(call(&mut client, &format!("PEXPIRE {key} 500")), Value::Integer(1)));
     let exists = format!("EXISTS {}", Vec::from_iter(brief.into_keys()).join(" "));
     eventually("them to expire", || (call(&mut client, &exists) == Value::Integer(0)).then_some(()));
+    give_a_field_a_deadline(&mut client);
+    call(&mut client, "HSETEX Fields PX 300 FIELDS 1 brief v");
+    eventually("a field to expire", || (call(&mut client, "HGET Fields brief") == Value::Null).then_some(()));
     ebb.kill_everything();
     ebb.ok("up");
     ebb.wait("db");
+    let mut client = log_in_as_proxy(&ebb.endpoint("db"));
+    assert!(call(&mut client, "HLEN Fields") == Value::Integer(2) && has_a_fields_deadline(&mut client));
     assert!(contents(&mut log_in_as_proxy(&ebb.endpoint("db"))) == lasting);
 }
 
@@ -162,31 +179,33 @@ fn each_type_comes_back_from_a_backup_an_export_and_a_stopped_volume() {
     let (url, file) = (format!("file://{}/backup", folder.path().display()), folder.path().join("export"));
     let mut db = log_in_as_proxy(&ebb.endpoint("db"));
     let expected = filled(&mut db);
+    give_a_field_a_deadline(&mut db);
     std::fs::create_dir(folder.path().join("backup")).unwrap();
     ebb.ok(&format!("backup create db --to {url}"));
     ebb.ok(&format!("backup verify {url}"));
     ebb.ok(&format!("restore copy --from {url}"));
     ebb.wait("copy");
     let mut copy = log_in_as_proxy(&ebb.endpoint("copy"));
-    assert!(contents(&mut copy) == expected);
+    assert!(contents(&mut copy) == expected && has_a_fields_deadline(&mut copy));
 
     let export = |line| {
         assert!(ebb.command(line).stdout(std::fs::File::create(&file).unwrap()).status().unwrap().success())
     };
     let import = format!("import copy -f {}", file.display());
     export("export db");
-    for line in ["DEL hash0 set0 zset0 list0 string0 hash1", "RPUSH list1 newer", "SET set1 other"] {
+    for line in ["DEL hash0 set0 zset0 list0 string0 Fields hash1", "RPUSH list1 newer", "SET set1 other"] {
         call(&mut copy, line);
     }
     let report = ebb.json(&format!("{import} --only-missing"));
-    assert_eq!([&report["loaded"], &report["alreadyThere"]], [6, expected.len() - 6]);
+    assert_eq!([&report["loaded"], &report["alreadyThere"]], [7, expected.len() - 6]);
+    assert!(has_a_fields_deadline(&mut copy));
     assert_eq!(call(&mut copy, "LLEN list1"), Value::Integer(4));
     assert!(
         ["hash0", "hash1"].iter().all(|key| call(&mut copy, &format!("HMGET {key} a b")) == expected[*key].0)
     );
     ebb.ok(&import);
     assert!(contents(&mut copy) == expected);
-    assert_eq!(ebb.ok("export copy").matches("$4\r\nEXEC\r\n").count(), 4 * KEYS_OF_A_TYPE);
+    assert_eq!(ebb.ok("export copy").matches("$4\r\nEXEC\r\n").count(), 4 * KEYS_OF_A_TYPE + 1);
 
     let volume = ebb.list("get volumes").into_iter().find(|it| it["member"] == "db-1").unwrap();
     expected.keys().for_each(|key| _ = call(&mut copy, &format!("DEL {key}")));
@@ -226,19 +245,16 @@ fn each_type_is_imported_from_a_server_and_what_does_not_fit_is_named() {
     let _server = Tool(server.current_dir(folder.path()).stdout(Stdio::null()).spawn().unwrap());
     let mut source = eventually("the server", || Connection::open(address, PATIENCE).ok());
     let expected = filled(&mut source);
-    let mut skipped = BTreeSet::from(["Large", "Long", "Stream"]);
+    let skipped = BTreeSet::from(["Large", "Long", "Stream"]);
     call(&mut source, &format!("HSET Large f {}", "x".repeat(1 << 20)));
     call(&mut source, &format!("RPUSH Long{}", " 1".repeat(600_000)));
     call(&mut source, "XADD Stream * f v");
-    call(&mut source, "HSET Fields f v g w");
-    match call(&mut source, "HEXPIRE Fields 100000 FIELDS 1 g") {
-        Value::Error(_) => _ = call(&mut source, "DEL Fields"),
-        _ => _ = skipped.insert("Fields"),
-    }
+    let has_field_deadlines = give_a_field_a_deadline(&mut source);
 
     let import = ebb.run(&format!("import db --from redis://{address} -o json")).exited(1, "the import");
     let report: serde_json::Value = serde_json::from_str(&import.stdout).unwrap();
     assert_eq!(BTreeSet::from_iter(items(&report["skippedKeys"]).iter().map(|it| text(&it["key"]))), skipped);
+    assert_eq!(has_a_fields_deadline(&mut log_in_as_proxy(&ebb.endpoint("db"))), has_field_deadlines);
     assert!(contents(&mut log_in_as_proxy(&ebb.endpoint("db"))) == expected);
 }
 

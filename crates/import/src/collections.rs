@@ -124,7 +124,7 @@ fn words(value_type: ValueType, elements: Reply) -> Result<Vec<Vec<u8>>> {
     })
 }
 
-/// It skips a hash whose fields have deadlines, since they would last for ever in Ebb.
+/// With their fields' deadlines, if the server has such.
 fn take_hashes(
     connection: &mut Connection,
     hashes: Vec<(Vec<u8>, Value)>,
@@ -135,7 +135,8 @@ fn take_hashes(
         pipeline.cmd("HPTTL").arg(key).arg("FIELDS").arg(words.len() / 2);
         words.iter().step_by(2).for_each(|field| _ = pipeline.arg(field));
     }
-    for ((key, mut hash), lives) in hashes.into_iter().zip(exchange(connection, &pipeline)?) {
+    let (replies, now) = (exchange(connection, &pipeline)?, Instant::now());
+    for ((key, mut hash), lives) in hashes.into_iter().zip(replies) {
         let lives: Vec<i64> = match lives {
             Reply::ServerError(error)
                 if error.details().is_some_and(|it| it.starts_with("unknown command")) =>
@@ -145,12 +146,13 @@ fn take_hashes(
             lives if is_wrong_type(&lives) => Vec::new(),
             lives => from_redis_value(lives.extract_error()?)?,
         };
+        let fields = hash.words.iter().step_by(2).zip(&lives);
+        hash.field_deadlines =
+            fields.filter_map(|(it, life)| deadline(now, *life).map(|end| (it.clone(), end))).collect();
         // A field that has gone since may have expired.
         let mut is_there = lives.iter().flat_map(|life| [*life != -2; 2]);
         hash.words.retain(|_| is_there.next().unwrap_or(true));
-        if lives.iter().any(|life| *life >= 0) {
-            take((key, Err("its fields have deadlines, which Ebb does not support".into())))?;
-        } else if !hash.words.is_empty() {
+        if !hash.words.is_empty() {
             take((key, Ok(hash)))?;
         }
     }

@@ -1,6 +1,7 @@
 //! Reads an export: RESP commands of the form `SET key value [PXAT milliseconds]`.
 //!
-//! A collection is `MULTI`, `DEL key`, one `HSET`, `SADD`, `ZADD` or `RPUSH`, perhaps `PEXPIREAT key milliseconds`, and `EXEC`.
+//! A collection is `MULTI`, `DEL key`, one `HSET`, `SADD`, `ZADD` or `RPUSH`, any `HPEXPIREAT key milliseconds FIELDS 1
+//! field`, perhaps `PEXPIREAT key milliseconds`, and `EXEC`.
 //!
 //! `ebb export` puts an `ECHO` before and after them, which any server takes, and which shows whether they are all there.
 
@@ -17,7 +18,7 @@ pub const FIRST_MARK: &str = "ebb export begins";
 const LACKS_KEYS: &str = "the export was cut short, so it lacks keys";
 const CUT_SHORT: &str = "the file ends inside it";
 const NO_COLLECTION: &str =
-    "it is not MULTI, DEL, then HSET, SADD, ZADD or RPUSH, [PEXPIREAT] and EXEC, on one key";
+    "it is not MULTI, DEL, then HSET, SADD, ZADD or RPUSH, any deadlines, and EXEC, on one key";
 const LONGEST_LINE: u64 = 32;
 
 pub fn last_mark(keys: usize) -> String {
@@ -116,13 +117,25 @@ impl<R: BufRead> Reader<R> {
             words.extend(word.filter(|_| room.is_some()));
         }
         let (mut next, mut deadline) = (self.start()?, None);
+        let mut field_deadlines = Vec::new();
+        while next.0 == 6 && is(&next.1, "HPEXPIREAT") && value_type == ValueType::Hash {
+            ensure!(self.word()?.as_ref() == Some(&key), NO_COLLECTION);
+            let (time, option, count) = (self.time()?, self.word()?.unwrap_or_default(), self.word()?);
+            ensure!(is(&option, "FIELDS") && count.is_some_and(|it| it == b"1"), NO_COLLECTION);
+            let field = self.word()?;
+            room = room.and_then(|room| room.checked_sub(field.as_ref()?.len() + 2));
+            field_deadlines
+                .extend(field.filter(|_| room.is_some()).map(|it| (it, Deadline::UnixMillis(time))));
+            next = self.start()?;
+        }
         if next.0 == 3 && is(&next.1, "PEXPIREAT") {
             ensure!(self.word()?.as_ref() == Some(&key), NO_COLLECTION);
             (deadline, next) = (Some(Deadline::UnixMillis(self.time()?)), self.start()?);
         }
         ensure!(next.0 == 1 && is(&next.1, "EXEC"), NO_COLLECTION);
         let words = room.map(|_| words).ok_or_else(|| COLLECTION_TOO_LARGE.into());
-        Ok((key, words.and_then(|words| Value::collection(value_type, words, deadline))))
+        let value = words.and_then(|words| Value::collection(value_type, words, deadline));
+        Ok((key, value.map(|value| Value { field_deadlines, ..value })))
     }
 
     fn deadline(&mut self) -> Result<u64> {
@@ -231,9 +244,11 @@ mod tests {
             let words = commands.split("; ").map(|it| ebb_resp::command(&Vec::from_iter(it.split(' '))));
             String::from_utf8(words.flatten().collect()).unwrap()
         };
-        let whole = file("MULTI; DEL k; HSET k f v; PEXPIREAT k 17; EXEC");
+        let whole = file("MULTI; DEL k; HSET k f v; HPEXPIREAT k 9 FIELDS 1 f; PEXPIREAT k 17; EXEC");
         let value =
             Value::collection(ValueType::Hash, vec!["f".into(), "v".into()], Some(Deadline::UnixMillis(17)));
+        let value =
+            value.map(|it| Value { field_deadlines: vec![("f".into(), Deadline::UnixMillis(9))], ..it });
         assert_eq!(read(&whole), (vec![("k".into(), value)], String::new()));
         (1..whole.len()).for_each(|cut| {
             assert!(

@@ -24,11 +24,13 @@ pub struct Value {
     /// What follows the key in the command that makes it, such as `SET` or `HSET`.
     pub words: Vec<Vec<u8>>,
     pub deadline: Option<Deadline>,
+    /// Of those of a hash's fields that have one.
+    pub field_deadlines: Vec<(Vec<u8>, Deadline)>,
 }
 
 impl Value {
     fn string(bytes: Vec<u8>, deadline: Option<Deadline>) -> Self {
-        Self { value_type: ValueType::String, words: vec![bytes], deadline }
+        Self { value_type: ValueType::String, words: vec![bytes], deadline, field_deadlines: Vec::new() }
     }
 
     fn collection(
@@ -37,7 +39,8 @@ impl Value {
         deadline: Option<Deadline>,
     ) -> Result<Self, String> {
         let fits = ebb_resp::fits(value_type, &words);
-        fits.then_some(Self { value_type, words, deadline }).ok_or_else(|| COLLECTION_TOO_LARGE.into())
+        fits.then_some(Self { value_type, words, deadline, field_deadlines: Vec::new() })
+            .ok_or_else(|| COLLECTION_TOO_LARGE.into())
     }
 }
 

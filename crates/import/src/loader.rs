@@ -180,7 +180,7 @@ impl Target {
                 .iter()
                 .find_map(|it| if let Reply::Error(error) = it { Some(&error[..]) } else { None });
             match (error, &replies[..]) {
-                // The deadline of the scratch key had passed.
+                // The scratch key, or all its fields, had expired.
                 (Some("ERR no such key"), _) => self.report().loaded += 1,
                 (Some(error), _) => match error.strip_prefix("ERR ") {
                     Some(reason) => self.skip(&keys[0].0, reason.into()),
@@ -198,13 +198,17 @@ impl Target {
     }
 
     /// Returns the number of commands. Together they are atomic, and may be sent again.
-    fn write(&self, key: &[u8], Value { value_type, words, deadline }: &Value, out: &mut Vec<u8>) -> usize {
-        let expiry = deadline.map(|deadline| match deadline {
-            Deadline::UnixMillis(time) => ("PXAT", "PEXPIREAT", time.to_string()),
+    fn write(&self, key: &[u8], value: &Value, out: &mut Vec<u8>) -> usize {
+        let Value { value_type, words, deadline, field_deadlines } = value;
+        // The option of `SET`, the commands for a key and for a field, and their time.
+        let expiry_for = |deadline: Deadline| match deadline {
+            Deadline::UnixMillis(time) => (["PXAT", "PEXPIREAT", "HPEXPIREAT"], time.to_string()),
             Deadline::Monotonic(end) => {
-                ("PX", "PEXPIRE", ((end - Instant::now()).as_millis() + 1).to_string())
+                (["PX", "PEXPIRE", "HPEXPIRE"], ((end - Instant::now()).as_millis() + 1).to_string())
             }
-        });
+        };
+        let expiry = deadline.map(expiry_for);
+        let of_fields = Vec::from_iter(field_deadlines.iter().map(|(field, it)| (field, expiry_for(*it))));
         let (is_string, only_missing) = (*value_type == ValueType::String, self.mode == Mode::OnlyMissing);
         let scratch =
             (only_missing && !is_string).then(|| [b"{", tag_of(slot_of(key)), b"}", SCRATCH].concat());
@@ -212,13 +216,17 @@ impl Target {
         let mut make = vec![ebb_resp::maker_of(*value_type).as_bytes(), built];
         make.extend(words.iter().map(Vec::as_slice));
         if is_string {
-            make.extend(expiry.iter().flat_map(|(option, _, time)| [option.as_bytes(), time.as_bytes()]));
+            make.extend(expiry.iter().flat_map(|([option, ..], time)| [option.as_bytes(), time.as_bytes()]));
             make.extend(only_missing.then_some(&b"NX"[..]));
             write_command(&make, out);
             return 1;
         }
         let mut commands = vec![vec![&b"MULTI"[..]], vec![b"DEL", built], make];
-        commands.extend(expiry.iter().map(|(_, name, time)| vec![name.as_bytes(), built, time.as_bytes()]));
+        for (field, ([.., name], time)) in &of_fields {
+            commands.push(vec![name.as_bytes(), built, time.as_bytes(), b"FIELDS", b"1", field]);
+        }
+        commands
+            .extend(expiry.iter().map(|([_, name, _], time)| vec![name.as_bytes(), built, time.as_bytes()]));
         if only_missing {
             commands.extend([vec![b"RENAMENX", built, key], vec![b"DEL", built]]);
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
-use crate::expiry::Now;
+use crate::expiry::{Deadline, Now};
 use crate::store::{KeyPage, ReadError};
 use crate::token::Token;
 use crate::value::{Metadata, Part, Span, Value};
@@ -55,6 +55,12 @@ pub trait Keys {
     }
     /// Counts what the operation has made or worked through, beyond its own size and the values that it has read.
     fn note_made(&mut self, _bytes: usize) {}
+    /// For a deadline inside a value, with the promises that hold for a key's.
+    fn has_passed(&mut self, deadline: Deadline) -> Result<bool, ReadError> {
+        Ok(deadline.get() < self.now()?.millis)
+    }
+    /// Says that the operation writes such a deadline, which it has made from the time.
+    fn note_new_deadline(&mut self) {}
     /// The key's version. Two calls, on any primaries, give the same one only if no write of the key came between them.
     fn watch(&mut self, key: &[u8]) -> u64;
     /// What was kept with a token of `ONCE`, if its window is still open. It is empty if a recovery may have lost it.

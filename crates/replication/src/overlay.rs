@@ -180,14 +180,15 @@ impl<'a, S: Store, R> View<'a, S, R> {
             }
             None => stored(&mut self.local.store, self.shard, key)?,
         };
-        match value.as_ref().and_then(|value| header(value).deadline) {
+        let deadline = value.as_ref().and_then(|value| header(value).deadline);
+        self.found_deadline = deadline.or(self.found_deadline);
+        match deadline {
             Some(deadline) if self.has_passed(deadline)? => Ok(None),
             _ => Ok(value),
         }
     }
 
     fn has_passed(&mut self, deadline: Deadline) -> Result<bool, ReadError> {
-        self.found_deadline = Some(deadline);
         if deadline.get() < self.overlay.clock.logged_millis() {
             self.observed = self.observed.max(self.overlay.clock.index);
             return Ok(true);
@@ -273,9 +274,17 @@ impl<S: Store, R> Keys for View<'_, S, R> {
     fn put(&mut self, key: Bytes, value: Option<Value>) {
         let deadline = value.as_ref().and_then(|value| value.header.deadline);
         if deadline.is_some() && deadline != self.found_deadline {
-            self.needs_record |= self.instant.is_some_and(|it| self.overlay.clock.is_record_due(it));
+            self.note_new_deadline();
         }
         self.writes.insert(key, value);
+    }
+
+    fn has_passed(&mut self, deadline: Deadline) -> Result<bool, ReadError> {
+        View::has_passed(self, deadline)
+    }
+
+    fn note_new_deadline(&mut self) {
+        self.needs_record |= self.instant.is_some_and(|it| self.overlay.clock.is_record_due(it));
     }
 
     fn now(&mut self) -> Result<Now, ReadError> {

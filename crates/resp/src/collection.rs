@@ -5,6 +5,8 @@
 
 mod algebra;
 mod entries;
+mod export;
+mod field_deadlines;
 mod hash;
 mod list;
 mod packed;
@@ -21,12 +23,14 @@ mod words;
 use std::cell::Cell;
 
 use bytes::Bytes;
+use ebb_protocol::expiry::Deadline;
 use ebb_protocol::value::ValueType;
 use serde::{Deserialize, Serialize};
 
 use self::entries::Entries;
+pub use self::export::{commands_for, maker_of};
 pub(crate) use self::list::List;
-pub(crate) use self::packed::length_of;
+pub(crate) use self::packed::{Head, LONGEST_HEAD};
 pub use self::packed::{MAX_COLLECTION_BYTES, fits};
 pub(crate) use self::sorted_set::SortedSet;
 pub(crate) use self::verbs::{COMMANDS, Verb};
@@ -36,9 +40,22 @@ use crate::table::Keys;
 
 /// An element or an argument. It lasts as long as its request runs.
 pub(crate) type Word<'a> = &'a [u8];
-pub(crate) type Hash<'a> = Entries<'a, Word<'a>>;
+pub(crate) type Hash<'a> = Entries<'a, Field<'a>>;
 pub(crate) type Set<'a> = Entries<'a, ()>;
 type Outcome = Result<Reply, Stop>;
+
+/// What a hash has under a name.
+#[derive(Clone, Copy)]
+pub(crate) struct Field<'a> {
+    pub value: Word<'a>,
+    pub deadline: Option<Deadline>,
+}
+
+impl<'a> From<Word<'a>> for Field<'a> {
+    fn from(value: Word<'a>) -> Self {
+        Self { value, deadline: None }
+    }
+}
 
 pub(crate) enum Collection<'a> {
     Hash(Hash<'a>),
@@ -131,34 +148,5 @@ impl Invocation {
         let outcome = self.verb.run(keys, words);
         keys.count_work()?;
         outcome
-    }
-}
-
-/// The words of the command that makes a collection of this type under a key that is absent. `None` if it can't be read.
-pub fn command_for(key: &[u8], value_type: ValueType, packed: &[u8]) -> Option<Bytes> {
-    let (work, mut words) = (Cell::new(0), vec![maker_of(value_type).as_bytes(), key]);
-    let scores: Vec<_>;
-    match Collection::unpack(value_type, packed, Meter(&work))? {
-        Collection::Hash(mut hash) => {
-            words.extend(hash.all().iter().flat_map(|&(field, value)| [field, value]))
-        }
-        Collection::Set(mut set) => words.extend(set.all().iter().map(|(member, ())| member)),
-        Collection::SortedSet(mut set) => {
-            scores = set.all().iter().map(|&(member, score)| (crate::double::print(score), member)).collect();
-            words.extend(scores.iter().flat_map(|(score, member)| [score.as_bytes(), member]));
-        }
-        Collection::List(list) => words.extend(list.all()),
-    }
-    Some(crate::command(&words))
-}
-
-/// The command that takes a key and all the elements of a value of this type.
-pub fn maker_of(value_type: ValueType) -> &'static str {
-    match value_type {
-        ValueType::String => "SET",
-        ValueType::Hash => "HSET",
-        ValueType::Set => "SADD",
-        ValueType::SortedSet => "ZADD",
-        ValueType::List => "RPUSH",
     }
 }

@@ -8,13 +8,13 @@ mod parse;
 
 use bytes::Bytes;
 use ebb_protocol::slots::MAX_VALUE_BYTES;
-use ebb_protocol::value::Span;
+use ebb_protocol::value::{Span, ValueType};
 use serde::{Deserialize, Serialize};
 
 use self::draft::Text;
 pub(crate) use self::draft::{Draft, MAX_REPLY_BYTES, MAX_REWRITTEN_BYTES, REPLY_TOO_LARGE, Stop, lone_get};
-pub(crate) use self::expiry::Unit;
-use self::expiry::{Expiry, OnlyIf, When};
+use self::expiry::Expiry;
+pub(crate) use self::expiry::{OnlyIf, Unit, When, shown};
 use crate::collection::Invocation;
 use crate::reply::{OK, Reply};
 use crate::script::Script;
@@ -159,8 +159,8 @@ impl Command {
                     // If there was no key, that is no change to a watcher.
                     delete(keys, std::slice::from_ref(key))?;
                 } else if allowed {
-                    let kept = if *expiry == Expiry::Kept { keys.presence(key)? } else { None };
-                    let deadline = kept.map_or(deadline, |old| old.deadline);
+                    let deadline =
+                        if *expiry == Expiry::Kept { keys.deadline(key)?.flatten() } else { deadline };
                     keys.put_string(key.clone(), Text { bytes: value.clone(), deadline });
                 }
                 match (returns_old, allowed) {
@@ -199,7 +199,7 @@ impl Command {
             }
             Self::Exists(names) => Reply::Integer(count_present(keys, names.iter())?),
             Self::StrLen(key) => Reply::Integer(keys.string_length(key)? as i64),
-            Self::Type(key) => Reply::Status(keys.presence(key)?.map_or("none", |it| it.value_type.name())),
+            Self::Type(key) => Reply::Status(keys.presence(key)?.map_or("none", ValueType::name)),
             Self::Add(key, amount) => edit::add(keys, key, *amount)?,
             Self::AddFloat(key, amount) => edit::add_float(keys, key, amount)?,
             Self::Expire(key, when, only_if) => expiry::expire(keys, key, *when, *only_if)?,

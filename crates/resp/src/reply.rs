@@ -112,15 +112,20 @@ impl Reply {
         }
     }
 
-    /// A transaction's reply in a form that the passing of time doesn't change, if that differs.
+    /// The reply in a form that the passing of time doesn't change, if that differs.
     pub fn timeless(&self) -> Option<Self> {
-        let Self::Array(items) = self else { return None };
-        let timeless = |item: &Self| match *item {
-            Self::Deadline { deadline, .. } => Self::Integer(deadline.get().cast_signed()),
-            _ => item.clone(),
-        };
-        let has_deadline = items.iter().any(|item| matches!(item, Self::Deadline { .. }));
-        has_deadline.then(|| Self::Array(items.iter().map(timeless).collect()))
+        match self {
+            Self::Deadline { deadline, .. } => Some(Self::Integer(deadline.get().cast_signed())),
+            Self::Array(items) if items.iter().any(Self::has_deadline) => Some(Self::Array(
+                items.iter().map(|item| item.timeless().unwrap_or_else(|| item.clone())).collect(),
+            )),
+            _ => None,
+        }
+    }
+
+    fn has_deadline(&self) -> bool {
+        matches!(self, Self::Deadline { .. })
+            || matches!(self, Self::Array(items) if items.iter().any(Self::has_deadline))
     }
 
     pub(crate) fn error(message: impl Into<Cow<'static, str>>) -> Self {

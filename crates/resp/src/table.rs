@@ -234,7 +234,7 @@ static COMMANDS: &[Spec] = &[
 ];
 
 /// The kinds of commands that Ebb lacks.
-const LACKED: [(&str, &str); 4] = [
+const LACKED: [(&str, &str); 3] = [
     ("blocking commands", "blpop brpop blmove blmpop brpoplpush bzpopmin bzpopmax bzmpop"),
     (
         "streams",
@@ -243,10 +243,6 @@ const LACKED: [(&str, &str); 4] = [
     (
         "publish and subscribe",
         "publish subscribe unsubscribe psubscribe punsubscribe spublish ssubscribe sunsubscribe pubsub",
-    ),
-    (
-        "deadlines for a hash's fields",
-        "hexpire hpexpire hexpireat hpexpireat httl hpttl hexpiretime hpexpiretime hpersist hgetex hsetex",
     ),
 ];
 

@@ -154,18 +154,25 @@ impl Watches {
 pub(crate) fn watch(keys: &mut Draft, names: &[Bytes]) -> Result<Reply, Stop> {
     let mut states = Vec::with_capacity(names.len() * STATE_BYTES);
     for key in names {
-        states.put_u64(keys.watch(key));
-        states.put_u8(keys.presence(key)?.is_some_and(|header| header.deadline.is_some()).into());
+        let (version, (has_deadline, fields)) = (keys.watch(key), keys.ageing(key)?);
+        states.put_u64(with_fields(version, fields));
+        states.put_u8(has_deadline.into());
     }
     Ok(Reply::bulk(states))
+}
+
+/// A field that expires changes its hash's version too.
+fn with_fields(version: u64, fields: usize) -> u64 {
+    version ^ (fields as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }
 
 impl Watched {
     pub fn has_changed(&self, keys: &mut Draft) -> Result<bool, Stop> {
         let (states, _) = self.states.as_chunks::<STATE_BYTES>();
         for (key, [version @ .., had_deadline]) in self.keys.iter().zip(states) {
-            if keys.watch(key) != u64::from_be_bytes(*version)
-                || (*had_deadline == 1 && keys.presence(key)?.is_none())
+            let (has_deadline, fields) = if *had_deadline == 1 { keys.ageing(key)? } else { (false, 0) };
+            if (with_fields(keys.watch(key), fields), has_deadline.into())
+                != (u64::from_be_bytes(*version), *had_deadline)
             {
                 return Ok(true);
             }

@@ -10,7 +10,7 @@ use std::fs;
 use std::process::Command;
 
 use fixture::Fixture;
-use support::{Ebb, eventually, items, text};
+use support::{Ebb, eventually, items, log_in_as_proxy, text};
 
 /// What an archive has, and so what it takes to open it.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -165,6 +165,32 @@ fn the_old_token_gives_the_old_commands_until_it_is_revoked_and_no_host_keeps_th
     ebb.lose_store();
     ebb.ok("up");
     assert!(laptop.fails(3, "status db").contains("was revoked"));
+}
+
+#[test]
+fn no_client_and_no_restore_writes_a_collection_before_the_finalize() {
+    use ebb_check::Value::{Error, Integer};
+    let (ebb, newer, folder) = (Fixture::unpack("7852ecfe"), Ebb::extra(), tempfile::tempdir().unwrap());
+    let write =
+        |ebb: &Ebb, name| log_in_as_proxy(&ebb.endpoint(name)).call(&["HINCRBY", "hash", "f", "1"]).unwrap();
+    let url = format!("file://{}", folder.path().display());
+    newer.ok("up --hosts a=1,b=1,c=1");
+    newer.create("db", "members: 3, coordinators: 3, shards: 1");
+    assert_eq!(write(&newer, "db"), Integer(1));
+    newer.ok(&format!("backup create db --to {url}"));
+    newer.ok("down");
+
+    ebb.ok("up");
+    ebb.check_is_whole(true);
+    assert!(matches!(write(&ebb, "db"), Error(error) if error.contains("`ebb upgrade --finalize`")));
+    ebb.ok(&format!("restore copy --from {url}"));
+    eventually("the restore to wait", || {
+        ebb.ok("status copy").contains("the backup has a hash").then_some(())
+    });
+    ebb.ok("upgrade --finalize");
+    eventually("the restore", || (ebb.status("copy")["converged"] == true).then_some(()));
+    assert_eq!(write(&ebb, "copy"), Integer(2));
+    eventually("a write", || (write(&ebb, "db") == Integer(1)).then_some(()));
 }
 
 fn tables_without_parity(ebb: &Ebb) -> Vec<u8> {

@@ -77,7 +77,7 @@ pub(super) fn of_sorted_sets<'a>(
     let (names, mut options) = counted(&words[usize::from(usage == Use::Stored)..]);
     let mut sources = Vec::new();
     for key in names {
-        let is_sorted = keys.presence(key)?.is_none_or(|it| it.value_type != ValueType::Set);
+        let is_sorted = keys.presence(key)? != Some(ValueType::Set);
         sources.push(source(keys, key, is_sorted)?);
     }
     let (mut aggregate, mut with_scores, mut limit) = (SUM, false, 0);

@@ -94,6 +94,12 @@ impl<'a, V: Copy> Entries<'a, V> {
         }
     }
 
+    /// Leaves out some that had expired, which is no change.
+    pub fn forget(&mut self, is_gone: impl Fn(&V) -> bool) {
+        self.drop_index();
+        self.items.retain(|(_, value)| !is_gone(value));
+    }
+
     /// For a new order, which is no change.
     pub fn rearranged(&mut self) -> &mut [(Word<'a>, V)] {
         self.drop_index();

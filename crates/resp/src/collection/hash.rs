@@ -1,12 +1,11 @@
 //! The commands on hashes.
 
 use super::replies::{Element, alternating, array, number};
-use super::words::integer;
-use super::{Outcome, Word};
+use super::words::{WRONG_COUNT_OF_FIELDS, integer};
+use super::{Field, Outcome, Word};
 use crate::command::{Draft, Stop, float};
 use crate::parser::parse_integer;
-use crate::reply::{OK, Reply, SYNTAX_ERROR};
-use crate::table::is;
+use crate::reply::{OK, Reply};
 
 pub(super) fn set<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
     set_all(keys, words, "hset").map(number)
@@ -20,11 +19,11 @@ pub(super) fn set_many<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome 
 fn set_all<'a>(keys: &mut Draft<'a>, words: &[Word<'a>], name: &str) -> Result<usize, Stop> {
     let (pairs, []) = words[1..].as_chunks() else { return Err(Reply::wrong_arity(name).into()) };
     let hash = keys.hash(words[0])?;
-    Ok(pairs.iter().filter(|[field, value]| hash.insert(field, value)).count())
+    Ok(pairs.iter().filter(|&&[field, value]| hash.insert(field, value.into())).count())
 }
 
 pub(super) fn set_if_absent<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
-    let old = keys.hash(words[0])?.update(words[1], |old| old.is_none().then_some(words[2]));
+    let old = keys.hash(words[0])?.update(words[1], |old| old.is_none().then_some(words[2].into()));
     Ok(number(old.is_none()))
 }
 
@@ -58,7 +57,7 @@ pub(super) fn has<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
 }
 
 pub(super) fn value_length<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
-    Ok(number(keys.hash(words[0])?.get(words[1]).map_or(0, <[u8]>::len)))
+    Ok(number(keys.hash(words[0])?.get(words[1]).map_or(0, |field| field.value.len())))
 }
 
 pub(super) fn delete<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
@@ -67,13 +66,7 @@ pub(super) fn delete<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
 }
 
 pub(super) fn get_and_delete<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
-    let fields = &words[3..];
-    if integer(words[2])? != fields.len() as i64 {
-        let error = "ERR numfields should be greater than 0 and match the provided number of fields";
-        return Err(Reply::error(error).into());
-    } else if !is(words[1], "fields") {
-        return Err(SYNTAX_ERROR.into());
-    }
+    let fields = super::words::fields(words, WRONG_COUNT_OF_FIELDS)?;
     let hash = keys.hash(words[0])?;
     let values = Vec::from_iter(fields.iter().map(|field| hash.remove(field)));
     array(keys, values)
@@ -81,11 +74,11 @@ pub(super) fn get_and_delete<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Ou
 
 pub(super) fn add<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
     let amount = integer(words[2])?;
-    let old = keys.hash(words[0])?.get(words[1]).map_or(Some(0), parse_integer);
+    let old = keys.hash(words[0])?.get(words[1]).map_or(Some(0), |old| parse_integer(old.value));
     let sum = old.ok_or(Reply::error("ERR hash value is not an integer"))?.checked_add(amount);
     let sum = sum.ok_or(Reply::error("ERR increment or decrement would overflow"))?;
     let text = keys.hold_one(itoa::Buffer::new().format(sum).as_bytes())?;
-    keys.hash(words[0])?.insert(words[1], text);
+    edit(keys, words, text)?;
     Ok(Reply::Integer(sum))
 }
 
@@ -95,10 +88,17 @@ pub(super) fn add_float<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome
     if !float::is_finite(amount) {
         return Err(Reply::error("ERR value is NaN or Infinity").into());
     }
-    let old = keys.hash(words[0])?.get(words[1]).unwrap_or(b"0");
+    let old = keys.hash(words[0])?.get(words[1]).map_or(&b"0"[..], |old| old.value);
     keys.count_read(float::cost_bytes(old))?;
     let old = float::parse(old).ok_or(Reply::error("ERR hash value is not a float"))?;
     let text = keys.hold_one(float::add(old, amount)?.as_bytes())?;
-    keys.hash(words[0])?.insert(words[1], text);
+    edit(keys, words, text)?;
     text.reply(keys)
+}
+
+/// The field keeps its deadline.
+fn edit<'a>(keys: &mut Draft<'a>, words: &[Word<'a>], value: Word<'a>) -> Result<(), Stop> {
+    keys.hash(words[0])?
+        .update(words[1], |old| Some(Field { value, deadline: old.and_then(|old| old.deadline) }));
+    Ok(())
 }

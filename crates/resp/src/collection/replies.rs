@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Outcome, Word};
+use super::{Field, Outcome, Word};
 use crate::command::{Draft, Stop};
 use crate::reply::Reply;
 
@@ -18,6 +18,18 @@ impl Element for Word<'_> {
     fn reply(self, keys: &mut Draft) -> Outcome {
         keys.count_reply(ELEMENT_BYTES + self.len())?;
         Ok(Reply::Bulk(Bytes::copy_from_slice(self)))
+    }
+}
+
+impl Element for Field<'_> {
+    fn reply(self, keys: &mut Draft) -> Outcome {
+        self.value.reply(keys)
+    }
+}
+
+impl Element for i64 {
+    fn reply(self, keys: &mut Draft) -> Outcome {
+        keys.count_reply(ELEMENT_BYTES).map(|()| Reply::Integer(self))
     }
 }
 

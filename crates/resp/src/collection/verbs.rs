@@ -9,8 +9,10 @@ use super::algebra::Use::{self, Listed, Stored};
 use super::ranges::By;
 use super::replies::number;
 use super::words::End;
-use super::{Outcome, Word, algebra, hash, list, picks, ranges, rename, scan, set, sorted_set};
-use crate::command::Draft;
+use super::{
+    Outcome, Word, algebra, field_deadlines, hash, list, picks, ranges, rename, scan, set, sorted_set,
+};
+use crate::command::{Draft, Unit};
 use crate::table::KeyLayout::{All, Counted, First, FirstAndCounted, FirstTwo};
 use crate::table::{self, Data, READ, Spec, WRITE};
 
@@ -151,6 +153,18 @@ verbs! {
     Rename "rename" 3, FirstTwo, Grows => rename::rename();
     RenameNx "renamenx" 3, FirstTwo, Grows => rename::rename_if_absent();
     Copy "copy" -3, FirstTwo, Grows => rename::copy();
+
+    HExpire "hexpire" -6, First, Grows => field_deadlines::expire(Verb::HExpire, Unit::Seconds);
+    HPExpire "hpexpire" -6, First, Grows => field_deadlines::expire(Verb::HPExpire, Unit::Millis);
+    HExpireAt "hexpireat" -6, First, Grows => field_deadlines::expire(Verb::HExpireAt, Unit::UnixSeconds);
+    HPExpireAt "hpexpireat" -6, First, Grows => field_deadlines::expire(Verb::HPExpireAt, Unit::UnixMillis);
+    HTtl "httl" -5, First, Counts => field_deadlines::time_to_live(Unit::Seconds);
+    HPTtl "hpttl" -5, First, Counts => field_deadlines::time_to_live(Unit::Millis);
+    HExpireTime "hexpiretime" -5, First, Counts => field_deadlines::time_to_live(Unit::UnixSeconds);
+    HPExpireTime "hpexpiretime" -5, First, Counts => field_deadlines::time_to_live(Unit::UnixMillis);
+    HPersist "hpersist" -5, First, Shrinks => field_deadlines::persist();
+    HGetEx "hgetex" -5, First, Moves => field_deadlines::get();
+    HSetEx "hsetex" -6, First, Grows => field_deadlines::set();
 }
 
 impl Effect {
@@ -177,6 +191,6 @@ impl Verb {
     }
 }
 
-fn length(keys: &mut Draft, words: &[Word], value_type: ValueType) -> Outcome {
+fn length<'a>(keys: &mut Draft<'a>, words: &[Word<'a>], value_type: ValueType) -> Outcome {
     keys.length(words[0], value_type).map(number)
 }

@@ -1,5 +1,6 @@
 //! Reads arguments, with Valkey's errors for wrong ones.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -11,6 +12,9 @@ use crate::table::is;
 
 pub(super) const NOT_POSITIVE: &str = "ERR value is out of range, must be positive";
 pub(super) const NEGATIVE_LIMIT: &str = "ERR LIMIT can't be negative";
+pub(super) const WRONG_COUNT_OF_FIELDS: Reply = Reply::Error(Cow::Borrowed(
+    "ERR numfields should be greater than 0 and match the provided number of fields",
+));
 
 /// The end of a list, or of a sorted set's order.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,6 +76,13 @@ pub(super) fn check_count_of_keys(verb: Verb, words: &[Bytes]) -> Result<(), Rep
 /// The keys after a count that has been checked, and the words after them.
 pub(super) fn counted<'w, 'a>(words: &'w [Word<'a>]) -> (&'w [Word<'a>], &'w [Word<'a>]) {
     words[1..].split_at(parse_integer(words[0]).unwrap_or(0) as usize)
+}
+
+/// Those after a key, `FIELDS` and their count.
+pub(super) fn fields<'w, 'a>(words: &'w [Word<'a>], wrong_count: Reply) -> Result<&'w [Word<'a>], Reply> {
+    let fields = Some(&words[3..]).filter(|fields| parse_integer(words[2]) == Some(fields.len() as i64));
+    let fields = integer(words[2]).and(fields.ok_or(wrong_count))?;
+    is(words[1], "fields").then_some(fields).ok_or(SYNTAX_ERROR)
 }
 
 /// What follows the keys of `LMPOP` and `ZMPOP`.

@@ -65,15 +65,19 @@ impl Unit {
 }
 
 impl When {
-    /// Only `EXPIRE` and its like take a number that isn't positive.
+    /// Only `EXPIRE` and its like take a negative number, and only those and a field's commands take 0.
     pub fn parse(command: Data, unit: Unit, word: &[u8]) -> Result<Self, Reply> {
         let millis = parse_integer(word).ok_or(NOT_AN_INTEGER)?.checked_mul(unit.millis());
-        let millis = millis.filter(|millis| *millis > 0 || matches!(command, Data::Expire(_)));
+        let millis = millis.filter(|millis| match command {
+            Data::Expire(_) => true,
+            Data::Collection(_) => *millis >= 0,
+            _ => *millis > 0,
+        });
         Ok(Self { millis: millis.ok_or_else(|| invalid(command))?, is_unix: unit.is_unix(), command })
     }
 
     /// `None` if the time has come already.
-    pub(super) fn deadline(self, keys: &mut Draft) -> Result<Option<Deadline>, Stop> {
+    pub fn deadline(self, keys: &mut Draft) -> Result<Option<Deadline>, Stop> {
         let now = if self.is_unix { keys.now()? } else { keys.start_of_life()? };
         let millis = if self.is_unix {
             i128::from(self.millis) - i128::from(now.unix_offset_millis)
@@ -88,9 +92,9 @@ impl When {
 }
 
 impl OnlyIf {
-    pub fn parse(options: &[Bytes]) -> Result<Self, Reply> {
+    pub fn parse(options: &[impl AsRef<[u8]>]) -> Result<Self, Reply> {
         let mut only_if = Self::default();
-        for option in options {
+        for option in options.iter().map(AsRef::as_ref) {
             *match option {
                 _ if is(option, "nx") => &mut only_if.has_none,
                 _ if is(option, "xx") => &mut only_if.has_one,
@@ -109,7 +113,7 @@ impl OnlyIf {
     }
 
     /// `old` is `None` for never, and `new` for a time that has come.
-    fn holds(self, old: Option<Deadline>, new: Option<Deadline>) -> bool {
+    pub fn holds(self, old: Option<Deadline>, new: Option<Deadline>) -> bool {
         match old {
             None => !self.has_one && !self.is_later,
             Some(_) => !self.has_none && (!self.is_later || new > old) && (!self.is_earlier || new < old),
@@ -126,8 +130,7 @@ pub(super) fn expire(keys: &mut Draft, key: &Bytes, when: When, only_if: OnlyIf)
     if deadline.is_some() && only_if == OnlyIf::default() {
         return Ok(Reply::Integer(keys.set_deadline(key, deadline)?.into()));
     }
-    let is_allowed =
-        keys.presence_before_a_change(key)?.is_some_and(|old| only_if.holds(old.deadline, deadline));
+    let is_allowed = keys.deadline_before_a_change(key)?.is_some_and(|old| only_if.holds(old, deadline));
     match deadline {
         Some(_) if is_allowed => _ = keys.set_deadline(key, deadline)?,
         None if is_allowed => keys.delete(key),
@@ -138,13 +141,15 @@ pub(super) fn expire(keys: &mut Draft, key: &Bytes, when: When, only_if: OnlyIf)
 
 /// Returns whether the key had a deadline.
 pub(super) fn persist(keys: &mut Draft, key: &Bytes) -> Result<bool, Stop> {
-    Ok(keys.presence_before_a_change(key)?.is_some_and(|old| old.deadline.is_some())
-        && keys.set_deadline(key, None)?)
+    Ok(keys.deadline_before_a_change(key)?.flatten().is_some() && keys.set_deadline(key, None)?)
 }
 
 pub(super) fn time_to_live(keys: &mut Draft, key: &Bytes, unit: Unit) -> Result<Reply, Stop> {
-    let Some(header) = keys.presence(key)? else { return Ok(Reply::Integer(-2)) };
-    let Some(deadline) = header.deadline else { return Ok(Reply::Integer(-1)) };
+    let Some(deadline) = keys.deadline(key)? else { return Ok(Reply::Integer(-2)) };
+    deadline.map_or(Ok(Reply::Integer(-1)), |deadline| shown(keys, deadline, unit))
+}
+
+pub(crate) fn shown(keys: &mut Draft, deadline: Deadline, unit: Unit) -> Result<Reply, Stop> {
     let now = keys.now()?;
     let start = if unit.is_unix() { -i128::from(now.unix_offset_millis) } else { now.millis.into() };
     let (millis, unit) = ((i128::from(deadline.get()) - start).max(0), i128::from(unit.millis()));

@@ -17,7 +17,7 @@ pub(crate) const NOT_A_FLOAT: Reply = Reply::Error(Cow::Borrowed("ERR value is n
 /// One number's share of that. Only a long one, or one with an exponent, is slow.
 pub(crate) fn cost_bytes(text: &[u8]) -> usize {
     let is_plain = text.len() <= 40 && text.iter().all(|byte| b"0123456789.-".contains(byte));
-    if is_plain { 4 << 10 } else { MOST_COST_BYTES / 2 }
+    if is_plain { 16 << 10 } else { MOST_COST_BYTES / 2 }
 }
 
 pub(super) fn sum(first: &[u8], second: &[u8]) -> Result<String, Reply> {

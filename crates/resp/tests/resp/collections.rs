@@ -249,3 +249,52 @@ fn clients_are_told_where_counted_keys_are() {
         assert!(connection.say(wrong).starts_with("-ERR"), "{wrong}");
     }
 }
+
+#[test]
+fn a_field_goes_at_its_deadline_and_a_hash_with_its_last_field() {
+    let mut connection = Connection::logged_in();
+    connection.say("HSET k a 1 b 2 c 3; HPEXPIRE k 100 FIELDS 1 a; HPEXPIRE k 200 FIELDS 1 b");
+    assert_eq!(
+        connection.say("PTTL k; PERSIST k; HINCRBY k a 1; HPTTL k FIELDS 3 a c d"),
+        ":-1 :0 :2 *3 :100 :-1 :-2"
+    );
+    connection.now.millis += 101;
+    let written = connection.written.len();
+    assert_eq!(connection.say("HLEN k; HGET k a; HKEYS k"), ":2 $-1 *2 $1 b $1 c");
+    assert_eq!(connection.written.len(), written);
+
+    assert_eq!(connection.say("PEXPIRE k 500; HDEL k c; RENAME k {k}2; PTTL {k}2"), ":1 :1 +OK :500");
+    assert!(connection.keys[&b"{k}2"[..]].has_expired(201), "its store can free it");
+    connection.now.millis += 100;
+    assert_eq!(connection.say("EXISTS {k}2; TYPE {k}2; HSET {k}2 b 1; PTTL {k}2"), ":0 +none :1 :-1");
+
+    connection.say("HSETEX k PX 900 FIELDS 1 a 1; PEXPIRE k 50; COPY k {k}2 REPLACE; PERSIST {k}2");
+    connection.now.millis += 51;
+    assert_eq!(
+        connection.say("EXISTS k; HPTTL {k}2 FIELDS 1 a; SET {k}2 v KEEPTTL; PTTL {k}2"),
+        ":0 *1 :849 +OK :-1"
+    );
+}
+
+#[test]
+fn a_field_that_expires_aborts_a_watcher() {
+    for (passed, reply) in [(100, "*1 :2"), (101, "*-1")] {
+        let mut connection = Connection::logged_in();
+        connection.say("HSET k a 1 b 2; HPEXPIRE k 100 FIELDS 1 a; WATCH k");
+        connection.now.millis += passed;
+        assert_eq!(connection.say("MULTI; HLEN k; EXEC"), format!("+OK +QUEUED {reply}"));
+    }
+}
+
+#[test]
+fn the_deadlines_of_fields_move_with_that_of_the_header() {
+    for (key_life, left) in [("PERSIST k", -1), ("PEXPIRE k 50", 50), ("PEXPIRE k 900", 900)] {
+        let mut connection = Connection::logged_in();
+        connection.say(&format!("HSET k a 1 b 2; HPEXPIRE k 100 FIELDS 1 a; {key_life}"));
+        // As when a backup turns them into Unix time.
+        let header = &mut connection.keys.get_mut(&b"k"[..]).unwrap().header;
+        header.deadline = header.deadline.unwrap().checked_add(7000);
+        connection.now.millis += 7000;
+        assert_eq!(connection.say("HPTTL k FIELDS 2 a b; PTTL k"), format!("*2 :100 :-1 :{left}"));
+    }
+}

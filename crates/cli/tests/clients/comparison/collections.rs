@@ -42,11 +42,18 @@ const SHAPES: [&str; 5] = [
     GETEX K PERSIST; GETEX K EX 1000000; APPEND K V; SETRANGE K 1 V; GETRANGE K 0 1; STRLEN K; INCR K; INCRBYFLOAT K 1; \
     DELIFEQ K V; MSETNX K V K V",
 ];
+/// They turn Valkey's hash into one of no order. No field expires while the test runs.
+const SHAPES_OF_FIELDS: &str = "HEXPIRE H T FIELDS 1 M; HEXPIRE H T NX FIELDS 2 M M; HPEXPIRE H T XX FIELDS 2 M M; \
+    HEXPIREAT H U D FIELDS 2 M M; HPEXPIREAT H U FIELDS 3 M M M; HPEXPIREAT H U D D FIELDS N M; HTTL H FIELDS 3 M M M; \
+    HPTTL H FIELDS N M; HEXPIRETIME H FIELDS 2 M M; HPEXPIRETIME H FIELDS 2 M M; HPERSIST H FIELDS 2 M M; \
+    HGETEX H Q FIELDS 2 M M; HGETEX H Q Q FIELDS N M; HGETEX H FIELDS 1 M; HSETEX H Q FIELDS 2 M V M V; \
+    HSETEX H Q Q FIELDS 1 M V; HSETEX H Q Q Q FIELDS N M V; HSET H M V M V M V; HINCRBY H M 1; HDEL H M M; HGETALL H; HLEN H; \
+    EXPIRE H 1000000; PERSIST H; TTL H; RENAME H H; SET H V XX KEEPTTL; HTTL H FIELDS 6 a b c d e f";
 /// With `*`, a word is repeated for many members. Valkey then changes to the encodings of large collections.
 const LARGE_SHAPES: &str = "HSET H *M_V; HDEL H *M; HMGET H *M; SADD S *M; SREM S *M; SMISMEMBER S *M; ZADD Z *N_M; \
     ZADD Z *F_M; ZREM Z *M; ZMSCORE Z *M; ZADD X *0_M; RPUSH L *M";
 /// A `_` is a space.
-const WORDS: [(&str, &str); 15] = [
+const WORDS: [(&str, &str); 19] = [
     ("M", "a b c d e f 1 2 10 -3 '' aa \"\\x00\\xff\\r\\n\""),
     ("V", "0 1 7 -3 007 1.5 word '' 9223372036854775807 -9223372036854775808"),
     ("N", "0 1 1 2 2 3 5 100 -1 x"),
@@ -57,6 +64,10 @@ const WORDS: [(&str, &str); 15] = [
         1e308 inf -inf +inf 1700000000123.456",
     ),
     ("G", "0 1 -1 0.1 .5 1e3 1e-18 1234.5678 1e22 0x1p3 inf nan"),
+    ("T", "1000000 30000000 30000000 0 -1 x 9223372036854775807"),
+    ("U", "5000000000499 5000000000500 7000000000000 1 0 -5"),
+    ("D", "NX XX GT LT gt BOGUS"),
+    ("Q", "EX_1000000 PX_30000000 PXAT_5000000000500 EXAT_1 EX_0 PX_-1 EX KEEPTTL PERSIST NX XX FNX FXX"),
     ("B", "0 1 (1 2 (2 5 -1 0.5 -inf -inf +inf +inf (inf ( 1e999 x nan"),
     ("Y", "- - + + [a (a [c (e [ ( [1 a"),
     ("O", "NX XX GT LT CH INCR ch"),
@@ -153,7 +164,7 @@ fn comparable(command: &str, reply: &str, is_large: bool) -> String {
     };
     match name {
         _ if reply.starts_with('-') || reply.starts_with('+') => reply,
-        "TTL" => without_the_time(&reply),
+        "TTL" | "HTTL" | "HPTTL" | "HEXPIRETIME" | "HPEXPIRETIME" => without_the_time(&reply),
         "HRANDFIELD" | "SRANDMEMBER" | "ZRANDMEMBER" if command.contains(" 9999") => sorted(&head, &items, 1),
         "HRANDFIELD" | "SRANDMEMBER" | "ZRANDMEMBER" if head.starts_with('$') && head != "$-1\r\n" => {
             "one".into()
@@ -205,6 +216,8 @@ fn generate(seed: u64, is_large: bool) -> Vec<String> {
     for _ in 0..COMMANDS_IN_A_SEQUENCE {
         let shapes = if random.random_ratio(1, 2) { SHAPES[usual] } else { SHAPES.choose(random).unwrap() };
         let shapes = if is_large && random.random_ratio(1, 6) { LARGE_SHAPES } else { shapes };
+        let has_fields = is_large && seed % 16 >= 8 && random.random_ratio(1, 2);
+        let shapes = if has_fields { SHAPES_OF_FIELDS } else { shapes };
         let shape = one_of(random, shapes, "; ");
         let mut words = Vec::new();
         for word in shape.split(' ') {
@@ -222,7 +235,7 @@ fn generate(seed: u64, is_large: bool) -> Vec<String> {
             !["SCAN", "BYFLOAT", "HGETDEL", "LSET", "SPOP", " X ", "STORE S", "SUNION", "SINTER ", "SDIFF"]
                 .iter()
                 .any(|it| shape.contains(it));
-        if takes_mistakes && !SHAPES[4].contains(&shape) && random.random_ratio(1, 12) {
+        if takes_mistakes && !has_fields && !SHAPES[4].contains(&shape) && random.random_ratio(1, 12) {
             let (place, mistake) =
                 (random.random_range(last_key + 1..=words.len()), one_of(random, MISTAKES, " "));
             match random.random_range(0..3) {

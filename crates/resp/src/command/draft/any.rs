@@ -2,30 +2,58 @@
 
 use bytes::Bytes;
 use ebb_protocol::expiry::Deadline;
-use ebb_protocol::value::{Header, Span, Value};
+use ebb_protocol::value::{Header, Metadata, Part, Span, Value, ValueType};
 
 use super::{Draft, SHORT_VALUE_BYTES, Stop};
+use crate::collection::{Head, LONGEST_HEAD};
 
 /// A value on its way to another key.
 pub(crate) struct Sealed(Value);
 
 impl Draft<'_> {
-    /// `None` if the key is absent.
-    pub fn presence(&mut self, key: &[u8]) -> Result<Option<Header>, Stop> {
+    /// The key's type, or `None` if it is absent.
+    pub fn presence(&mut self, key: &[u8]) -> Result<Option<ValueType>, Stop> {
         match self.unpacked(key) {
-            Some(unpacked) => Ok(Some(unpacked.header())),
-            None => Ok(self.metadata(key)?.map(|metadata| metadata.header)),
+            Some(unpacked) => Ok(Some(unpacked.value_type())),
+            None => Ok(self.metadata(key)?.map(|metadata| metadata.header.value_type)),
         }
     }
 
-    /// The same, for a command that may go on to write the value again. A short one is then read only once.
-    pub fn presence_before_a_change(&mut self, key: &Bytes) -> Result<Option<Header>, Stop> {
-        match self.unpacked(key) {
-            Some(unpacked) => Ok(Some(unpacked.header())),
-            None => Ok(self
-                .part(key, Span { first: 0, last: SHORT_VALUE_BYTES as i64 })?
-                .map(|it| it.metadata.header)),
+    /// `None` if the key is absent.
+    pub fn deadline(&mut self, key: &Bytes) -> Result<Option<Option<Deadline>>, Stop> {
+        if self.unpacked(key).is_none() {
+            let header = self.metadata(key)?.map(|metadata| metadata.header);
+            if !header.is_some_and(may_have_field_deadlines) {
+                return Ok(header.map(|header| header.deadline));
+            }
         }
+        self.deadline_before_a_change(key)
+    }
+
+    /// The same, for a command that may go on to write the value again. A short one is then read only once.
+    pub fn deadline_before_a_change(&mut self, key: &Bytes) -> Result<Option<Option<Deadline>>, Stop> {
+        if let Some(unpacked) = self.unpacked(key) {
+            return Ok(Some(unpacked.deadline()));
+        }
+        let start = self.part(key, Span { first: 0, last: SHORT_VALUE_BYTES.max(LONGEST_HEAD) as i64 })?;
+        Ok(start.map(|Part { metadata: Metadata { header, .. }, bytes }| {
+            head_with_field_deadlines(header, &bytes).map_or(header.deadline, |head| head.deadline)
+        }))
+    }
+
+    /// Whether the key can change without a write, and a number that then changes unless the whole key goes.
+    pub fn ageing(&mut self, key: &[u8]) -> Result<(bool, usize), Stop> {
+        let Some(Metadata { header, .. }) = self.metadata(key)? else { return Ok((false, 0)) };
+        let mut fields = 0;
+        if may_have_field_deadlines(header) {
+            let start =
+                self.part(&Bytes::copy_from_slice(key), Span { first: 0, last: LONGEST_HEAD as i64 })?;
+            if start.is_some_and(|start| head_with_field_deadlines(header, &start.bytes).is_some()) {
+                let key = self.hold_one(key)?;
+                fields = self.hash(key)?.len();
+            }
+        }
+        Ok((header.deadline.is_some(), fields))
     }
 
     pub fn delete(&mut self, key: &[u8]) {
@@ -39,6 +67,11 @@ impl Draft<'_> {
             return Ok(true);
         }
         let Some(mut value) = self.value(key)? else { return Ok(false) };
+        if head_with_field_deadlines(value.header, &value.bytes).is_some() {
+            let key = self.hold_one(key)?;
+            self.hash(key)?;
+            return Ok(self.unpacked(key).map(|unpacked| unpacked.set_deadline(deadline)).is_some());
+        }
         value.header.deadline = deadline;
         self.rewrite(key.clone(), value).map(|()| true)
     }
@@ -51,4 +84,15 @@ impl Draft<'_> {
     pub fn put_sealed(&mut self, key: &[u8], Sealed(value): Sealed) -> Result<(), Stop> {
         self.rewrite(Bytes::copy_from_slice(key), value)
     }
+}
+
+fn may_have_field_deadlines(header: Header) -> bool {
+    header.value_type == ValueType::Hash && header.deadline.is_some()
+}
+
+/// Such a hash's header has another deadline than its key's.
+fn head_with_field_deadlines(header: Header, mut start: &[u8]) -> Option<Head> {
+    may_have_field_deadlines(header)
+        .then(|| Head::read(header, &mut start))?
+        .filter(|head| head.has_field_deadlines)
 }

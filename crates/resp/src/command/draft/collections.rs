@@ -4,10 +4,10 @@
 
 use bytes::Bytes;
 use ebb_protocol::expiry::Deadline;
-use ebb_protocol::value::{Header, Value, ValueType};
+use ebb_protocol::value::{Value, ValueType};
 
 use super::{Draft, Stop};
-use crate::collection::{Collection, Hash, List, Meter, Set, SortedSet, Word, length_of};
+use crate::collection::{Collection, Hash, Head, List, Meter, Set, SortedSet, Word};
 use crate::reply::{Reply, WRONG_TYPE};
 
 /// The memory for one request's unpacked collections and their commands' words.
@@ -26,8 +26,12 @@ pub(super) struct Unpacked<'a> {
 }
 
 impl Unpacked<'_> {
-    pub fn header(&self) -> Header {
-        Header { value_type: self.collection.value_type(), deadline: self.deadline }
+    pub fn value_type(&self) -> ValueType {
+        self.collection.value_type()
+    }
+
+    pub fn deadline(&self) -> Option<Deadline> {
+        self.deadline
     }
 
     pub fn set_deadline(&mut self, deadline: Option<Deadline>) {
@@ -54,7 +58,7 @@ impl<'a> Draft<'a> {
     openers!(hash Hash, set Set, sorted_set SortedSet, list List);
 
     /// The number of a collection's elements, which needn't be unpacked for that.
-    pub fn length(&mut self, key: &[u8], wanted: ValueType) -> Result<usize, Stop> {
+    pub fn length(&mut self, key: Word<'a>, wanted: ValueType) -> Result<usize, Stop> {
         if let Some(Unpacked { collection, .. }) = self.unpacked(key) {
             return if collection.value_type() == wanted {
                 Ok(collection.len())
@@ -62,7 +66,10 @@ impl<'a> Draft<'a> {
                 Err(WRONG_TYPE.into())
             };
         }
-        Ok(self.packed(key, wanted)?.map_or(0, |(length, _)| length))
+        match self.packed(key, wanted)? {
+            Some((head, _)) if head.has_field_deadlines => Ok(self.hash(key)?.len()),
+            packed => Ok(packed.map_or(0, |(head, _)| head.length)),
+        }
     }
 
     /// It replaces a value of any type, with its deadline. Returns its length.
@@ -85,6 +92,11 @@ impl<'a> Draft<'a> {
     pub fn hold_one(&mut self, word: &[u8]) -> Result<Word<'a>, Stop> {
         self.count_held(word.len())?;
         Ok(self.arena.alloc_slice_copy(word))
+    }
+
+    /// For a deadline that is given to a field, and so may not show in any header.
+    pub fn note_new_deadline(&mut self) {
+        self.keys.note_new_deadline();
     }
 
     pub fn meter(&self) -> Meter<'a> {
@@ -118,10 +130,10 @@ impl<'a> Draft<'a> {
             return Ok(());
         };
         self.meter.steps(unpacked.collection.len());
-        let bytes = unpacked.collection.pack().ok_or(Stop::Limit(TOO_LARGE))?;
-        self.meter.bytes(bytes.len());
+        let value = unpacked.collection.pack(unpacked.deadline).ok_or(Stop::Limit(TOO_LARGE))?;
+        self.meter.bytes(value.size());
         self.count_work()?;
-        self.rewrite(Bytes::copy_from_slice(key), Value { header: unpacked.header(), bytes })
+        self.rewrite(Bytes::copy_from_slice(key), value)
     }
 
     /// What it gives has another type only if it was unpacked before.
@@ -129,25 +141,44 @@ impl<'a> Draft<'a> {
         self.count_work()?;
         if self.unpacked(key).is_none() {
             let (collection, deadline) = match self.packed(key, wanted)? {
-                Some((length, Value { header, bytes })) => {
-                    self.count_held(length * ELEMENT_BYTES)?;
-                    (Collection::unpack(wanted, self.hold_one(&bytes)?, self.meter), header.deadline)
+                Some((head, value)) => {
+                    self.count_held(head.length * ELEMENT_BYTES)?;
+                    let unpacked = Collection::unpack(value.header, self.hold_one(&value.bytes)?, self.meter);
+                    let (mut collection, deadline) = unpacked.ok_or(Reply::error(UNREADABLE))?;
+                    if let (Collection::Hash(hash), true) = (&mut collection, head.has_field_deadlines) {
+                        self.forget_expired_fields(hash)?;
+                    }
+                    (collection, deadline)
                 }
-                None => (Collection::empty(wanted, self.meter), None),
+                None => (Collection::empty(wanted, self.meter).ok_or(WRONG_TYPE)?, None),
             };
-            let collection = collection.ok_or(Reply::error(UNREADABLE))?;
             self.collections.insert(key, Unpacked { collection, deadline, must_be_written: false });
         }
         Ok(&mut self.collections.get_mut(key).expect("it is unpacked").collection)
     }
 
-    /// With its length.
-    fn packed(&mut self, key: &[u8], wanted: ValueType) -> Result<Option<(usize, Value)>, Stop> {
+    fn packed(&mut self, key: &[u8], wanted: ValueType) -> Result<Option<(Head, Value)>, Stop> {
         let Some(value) = self.value(&Bytes::copy_from_slice(key))? else { return Ok(None) };
         if value.header.value_type != wanted {
             return Err(WRONG_TYPE.into());
         }
-        Ok(Some((length_of(&value.bytes).ok_or(Reply::error(UNREADABLE))?, value)))
+        Ok(Some((Head::read(value.header, &mut &value.bytes[..]).ok_or(Reply::error(UNREADABLE))?, value)))
+    }
+
+    fn forget_expired_fields(&mut self, hash: &mut Hash) -> Result<(), Stop> {
+        self.meter.steps(2 * hash.len());
+        // All that are earlier than one that has passed have passed too, and the reverse.
+        let (mut gone, mut lasting) = (None, Deadline::MAX);
+        for deadline in hash.all().iter().filter_map(|(_, field)| field.deadline) {
+            if Some(deadline) > gone && deadline < lasting {
+                match self.keys.has_passed(deadline).map_err(Stop::Unread)? {
+                    true => gone = Some(deadline),
+                    false => lasting = deadline,
+                }
+            }
+        }
+        hash.forget(|field| field.deadline.is_some() && field.deadline <= gone);
+        Ok(())
     }
 
     fn count_held(&mut self, bytes: usize) -> Result<(), Stop> {
