@@ -3,7 +3,8 @@
 //! The leader's own picture comes from the map, old heartbeats and the lack of complaints, so it can be too hopeful. In
 //! a round of pings each member says which shards it has in full and which it is serving. A member counts as up, a
 //! copy as live and a shard as writable only if the picture and an answer agree. Shards change hands while the answers
-//! travel, so members are asked again about any shard whose answers fall short of the picture, until the deadline.
+//! travel, so these are also compared with the picture from when they were asked for. Members are asked again about any
+//! shard whose answers still fall short, until the deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -40,8 +41,22 @@ pub(crate) struct Confirmed {
     shards: Vec<Condition>,
 }
 
+/// Who should say that they serve a shard, and have it in full.
+struct Picture {
+    epochs: Vec<Epoch>,
+    sources: Vec<MemberId>,
+}
+
+impl Picture {
+    fn of(situation: Situation) -> Self {
+        Self { epochs: epochs(situation).cloned().collect(), sources: situation.sources().collect() }
+    }
+}
+
 struct Round {
     request: RequestId,
+    /// Each shard's as the round began. A roll call has none, since it is about the replicas that stay.
+    pictures: Vec<Picture>,
     deadline: Time,
     /// How much longer than usual members may be silent, in a cluster that is slow all over.
     extension: Duration,
@@ -90,8 +105,10 @@ impl PingRounds {
         let awaited =
             view.roster.members.iter().filter(|(id, _)| is_patient || !view.health.is_kept_out(**id));
         let delay = awaited.map(|(_, member)| member.delay).max().unwrap_or_default();
+        let shards = view.map.records().filter(|_| !is_roll_call);
         let mut round = Round {
             request,
+            pictures: shards.map(|record| Picture::of(view.situation(record.id))).collect(),
             deadline: view.now + (QUIET + extension).max((2 * delay).min(HUNG_DISK)),
             extension,
             is_patient,
@@ -193,9 +210,11 @@ impl Round {
                 && replicas.all(|it| situation.roster.has_stayed(it) && answer(it.member).is_some())
         };
         let is_full = |member: &MemberId| answer(*member).is_some_and(|pong| pong.full.contains(&shard));
+        let earlier = self.pictures.get(usize::from(shard.0));
+        let earlier_copies = earlier.map_or(0, |it| it.sources.iter().copied().filter(is_full).count());
         Condition {
-            is_writable: epochs(situation).any(is_served),
-            copies: situation.sources().filter(is_full).count(),
+            is_writable: epochs(situation).chain(earlier.iter().flat_map(|it| &it.epochs)).any(is_served),
+            copies: situation.sources().filter(is_full).count().max(earlier_copies),
         }
     }
 }

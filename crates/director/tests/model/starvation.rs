@@ -1,8 +1,9 @@
 //! Many sound members are short of processor time at once.
 
 use ebb_protocol::MemberId;
+use ebb_protocol::admin::{AdminReply, AdminRequest};
 
-use crate::support::{Cluster, MIB, millis, seconds};
+use crate::support::{Cluster, MIB, Timing, millis, seconds};
 
 fn cluster() -> Cluster {
     Cluster::new(&[6; 5], 128, 8 * MIB)
@@ -48,4 +49,27 @@ fn a_third_of_every_zone_that_restarts_late_is_waited_for() {
     late.iter().for_each(|member| cluster.start(*member));
     cluster.settle();
     assert_eq!((cluster.epoch_changes(), cluster.totals.copied_bytes), (128, 0));
+}
+
+#[test]
+fn shards_that_move_while_a_ping_waits_for_a_busy_member_are_not_reported_short() {
+    let mut cluster = cluster();
+    let bystander = cluster.pick(&[0, 0, 0, 0, 1]);
+    cluster.exclude(&bystander);
+    cluster.settle();
+    let disks = cluster.members.keys().map(|member| (*member, millis(800))).collect();
+    cluster.timing = Some(Timing { disks, ..Timing::default() });
+    cluster.run_for(seconds(5));
+    let leavers = &cluster.pick(&[2; 5]) | &bystander;
+    cluster.exclude(&leavers);
+    bystander.iter().for_each(|member| cluster.pause(*member, seconds(2)));
+    let before = cluster.bytes_on(&leavers);
+    let reply = cluster.request_and(AdminRequest::Ping, |cluster| {
+        cluster.run_for(millis(700));
+        // So that no second question is answered in time.
+        cluster.ids().into_iter().for_each(|member| cluster.pause(member, seconds(1)));
+    });
+    let AdminReply::Observation(seen) = reply else { panic!() };
+    assert!(cluster.bytes_on(&leavers) < before, "nothing has moved");
+    assert_eq!(seen.shards.fully_replicated, 128);
 }
