@@ -211,6 +211,14 @@ impl Core {
         {
             return None;
         }
+        // At the next join, an empty folder would pass for the return of the disk that a person gave up.
+        if objects
+            .clusters
+            .get(&volume.cluster)
+            .is_some_and(|it| it.state.held_back.contains_key(&volume.member))
+        {
+            return self.labels.remove(&uid).map(|_| Action::Release(uid));
+        }
         let label =
             VolumeLabel::new(volume, objects).filter(|it| !volume.is_pending && it.signed.is_some())?;
         (self.labels.get(&uid) != Some(&label)).then(|| {

@@ -65,7 +65,7 @@ impl Transaction<'_> {
     }
 
     /// A person gave up the disks, so a machine that lacks them is not their return. The operator ends the hold. So does
-    /// a later join that shows the folder, which may be the old one, mounted late.
+    /// a later join that shows the folder, which is the old one, mounted late: the agent makes none meanwhile.
     pub(super) fn hold_back_emptied_members(&mut self, host: &Host, labels: &[VolumeLabel]) {
         for Volume { metadata, cluster, member, .. } in
             Vec::from_iter(self.volumes_on(&host.metadata.name).cloned())

@@ -236,10 +236,11 @@ fn filtered(view: &View, filter: &Filter, change: &Change, removed: Option<&Chan
     }
 }
 
-/// Hosts need no more of the operator's state than where to look for the coordinators, and whom not to wait for.
+/// Hosts need no more of the operator's state than where to look for the coordinators, and whom not to wait for or start.
 pub(super) fn trimmed(cluster: &Cluster) -> Box<Cluster> {
     let mut cluster = Box::new(cluster.clone());
-    let OperatorState { next_member, seed, initialised, lineage, coordinators, given_up, .. } = cluster.state;
+    let OperatorState { next_member, seed, initialised, lineage, coordinators, given_up, held_back, .. } =
+        cluster.state;
     cluster.state = OperatorState {
         next_member,
         seed,
@@ -247,6 +248,7 @@ pub(super) fn trimmed(cluster: &Cluster) -> Box<Cluster> {
         lineage,
         coordinators,
         given_up,
+        held_back,
         ..Default::default()
     };
     cluster.requests.claims.clear();

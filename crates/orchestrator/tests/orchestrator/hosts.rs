@@ -177,6 +177,13 @@ fn a_forget_covers_a_member_until_its_host_shows_its_volume() {
         let forget = snapshot.cluster.state.forget_covering(member, &snapshot.hosts["b-1"]);
         let may_run = snapshot.pods.contains_key(&member) || !ebb_plan::missing_pods(&snapshot).is_empty();
         assert_eq!((forget.is_some(), may_run), (is_covered, !is_covered));
+
+        let place = story.objects().hosts["b-1"].place();
+        let (mut agent, _) = ebb_agent::Core::resume("b-1".into(), place, Vec::new(), Default::default());
+        let actions =
+            agent.sync(story.objects(), &ebb_api::Touched { everything: true, ..Default::default() });
+        let makes_a_folder = actions.iter().any(|it| matches!(it, ebb_agent::Action::Label(_)));
+        assert_eq!(makes_a_folder, !is_covered, "the next join would show it");
     }
 }
 
