@@ -96,6 +96,8 @@ pub enum Event {
         member: MemberId,
         report: Report,
     },
+    /// Another member carries this session. It comes before the first report.
+    Relayed(SessionId),
     /// The connection ended. Not needed after [`Action::Close`], and harmless then.
     SessionClosed(SessionId),
     /// Passed in only after a read-index round that began after the request arrived.

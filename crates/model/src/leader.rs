@@ -128,6 +128,9 @@ impl<H: Hardware> World<H> {
         self.leader.last_session += 1;
         let (session, member) = (self.leader.last_session, registration.member);
         self.leader.sessions.insert(session, member);
+        if self.members.get(&member).is_some_and(|it| it.is_relayed) {
+            self.tell_leader(ebb_director::Event::Relayed(session));
+        }
         self.tell_leader(ebb_director::Event::Report {
             session,
             member,

@@ -52,6 +52,8 @@ pub struct Member {
     pub frozen: bool,
     /// It reaches the coordinators, and no other member.
     pub cut_off: bool,
+    /// Another member carries the sessions that it opens.
+    pub is_relayed: bool,
     /// Bytes a second, if that limits the copies into it.
     pub slow_disk: Option<u64>,
     /// The same for the copies out of it.
@@ -161,6 +163,7 @@ impl<H: Hardware> World<H> {
                 process: None,
                 frozen: false,
                 cut_off: false,
+                is_relayed: false,
                 slow_disk: None,
                 slow_to_send: None,
                 withholds_comparisons: false,

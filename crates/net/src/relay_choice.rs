@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ebb_protocol::format::{Feature, Features};
 use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::search::Contact;
@@ -41,8 +42,8 @@ impl RelayChoice {
 
     /// Each takes its turn, since some may be behind the same cut.
     pub fn due(&mut self, now: Time) -> Option<Contact> {
-        // A relayed member passes for a sound one, so where there are others it would be given their seats and copies.
-        if self.cluster_size > COPIES {
+        // An earlier release's leader lets in every relayed member, and gives it seats and copies that others should have.
+        if self.cluster_size > COPIES && !Features::of_process().has(Feature::NeededRelays) {
             return None;
         }
         let is_silent = |leader| self.in_reach.iter().all(|(member, _)| *member != leader);

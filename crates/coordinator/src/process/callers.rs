@@ -115,7 +115,11 @@ async fn receive(
     inward: Gate,
     events: &Events,
 ) -> Result<(), NetError> {
-    let member = if peer.channel == Channel::RelayedSession { reader.next().await? } else { peer.member };
+    let mut member = peer.member;
+    if peer.channel == Channel::RelayedSession {
+        events.send(Event::Input(Input::Relayed(id)));
+        member = reader.next().await?;
+    }
     if peer.channel != Channel::Admin {
         // The director knows of a session only once it has registered.
         timeout(2 * LONGEST_SILENCE, reader.next_length()).await.map_err(|_| NetError::TimedOut)??;

@@ -79,9 +79,6 @@ impl Link {
         was_served: &mut bool,
     ) -> Option<LeaderLine> {
         let LeaderLine { term, mut known, mut reader, writer, is_relayed } = line;
-        if is_relayed {
-            tracing::warn!(leader = ?known.leader, "the leader is out of reach, so another member carries the session");
-        }
         tracing::debug!(term, leader = ?known.leader, "opened a session");
         self.shared.believe(|belief| (belief.linked, belief.known) = (true, known.clone()));
         self.emit(LinkEvent::SessionOpened);
@@ -97,7 +94,12 @@ impl Link {
                 backoff.leader_spoke(began.elapsed());
                 match heard {
                     Heard::Item(order) => {
-                        *was_served = true;
+                        if !std::mem::replace(was_served, true) && is_relayed {
+                            tracing::warn!(
+                                ?leader,
+                                "the leader is out of reach, so another member carries the session"
+                            );
+                        }
                         self.emit(LinkEvent::Order(order));
                     }
                     Heard::Pulse => self.emit(LinkEvent::Pulse),

@@ -226,7 +226,11 @@ impl Service {
     fn handle(&mut self, event: Event) {
         self.has_news |= !matches!(event, Event::Input(Input::Report { report: Report::Heartbeat(_), .. }));
         let input = match event {
-            Event::Input(Input::Report { session, .. }) if !self.callers.is_open(session) => return,
+            Event::Input(Input::Report { session, .. } | Input::Relayed(session))
+                if !self.callers.is_open(session) =>
+            {
+                return;
+            }
             Event::Input(input) => input,
             Event::Announced(member, address) => return self.peers.announce(member, address),
             Event::Request(caller, _) if !self.callers.is_open(caller) => return,

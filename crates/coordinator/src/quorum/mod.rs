@@ -65,6 +65,8 @@ pub enum Input {
         member: MemberId,
         report: Report,
     },
+    /// Another member carries this session.
+    Relayed(SessionId),
     SessionClosed(SessionId),
     Admin {
         id: RequestId,
@@ -141,6 +143,9 @@ impl Coordinator {
             (Input::Report { session, member, report }, Some(leadership)) => {
                 leadership.report(now, &quorum.machine().0, session, member, report);
             }
+            (Input::Relayed(session), Some(leadership)) => {
+                leadership.director.handle(now, &quorum.machine().0, Event::Relayed(session));
+            }
             (Input::SessionClosed(session), Some(leadership)) => {
                 leadership.session_closed(now, &quorum.machine().0, session);
             }
@@ -148,7 +153,7 @@ impl Coordinator {
             (Input::Report { session, .. }, None) => {
                 self.outputs.push(Output::Close { session, reason: "this member doesn't lead".into() });
             }
-            (Input::SessionClosed(_), None) => {}
+            (Input::Relayed(_) | Input::SessionClosed(_), None) => {}
             (Input::Admin { id, .. }, None) => {
                 let reply = AdminReply::Refused(Refusal::NotLeader { leader: None });
                 self.outputs.push(Output::Reply { id, reply });

@@ -215,17 +215,24 @@ fn sessions_and_requests_leave_a_leader_that_has_gone_quiet() {
 }
 
 #[test]
-#[ignore = "expected to fail: only a cluster of three members relays sessions"]
-fn members_that_are_cut_from_the_leader_alone_have_sessions() {
+fn members_that_are_cut_from_the_leader_alone_have_sessions_while_their_zones_are_needed() {
     let mut cluster = Cluster::new();
+    cluster.move_voters(ids(1..=3));
     let leader = cluster.wait_for_sessions().quorum.leader;
-    let apart = ids([leader.0 % 5 + 1, MEMBERS]);
+    // Each member has a zone of its own, so the leader now reaches two.
+    let (apart, others) = (ids([leader.0 % 3 + 1, MEMBERS]), ids(4..MEMBERS));
+    cluster.stop(&others);
     let cuts = Cuts { cuts: vec![Partition { from: apart.clone(), to: [leader].into() }], ..Cuts::default() };
     let path = Cuts::path_beside(&cluster.folder.path().join("directory.json"));
     cluster.stop(&apart);
     cluster.publish(&path, serde_json::to_vec(&cuts).unwrap());
-    cluster.start(apart);
+    cluster.start(apart.clone());
     cluster.wait_for_sessions();
+    cluster.start(others);
+    cluster.wait_for("only those that can't reach the leader are down", |_, seen| {
+        let is_apart = |member: &MemberId| apart.contains(member) && seen.quorum.leader == leader;
+        seen.members.iter().all(|member| member.up != is_apart(&member.spec.id))
+    });
     std::fs::remove_file(path).unwrap();
     cluster.move_voters(ids(1..=5));
     cluster.wait_for_sessions();

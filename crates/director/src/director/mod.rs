@@ -21,13 +21,14 @@
 //!
 //! Only this module changes the facts or calls one part with another's results: `sessions` for what concerns a member,
 //! `shards` for what concerns a shard, `hearing` for a new leader's doubts, `notes` for members' notes of the map's version,
-//! and `recovery` for a person's decisions.
+//! `relays` for sessions that another member carries, and `recovery` for a person's decisions.
 
 mod choices;
 mod clients;
 mod hearing;
 mod notes;
 mod recovery;
+mod relays;
 mod sessions;
 mod shards;
 
@@ -84,6 +85,7 @@ pub struct Director {
     hearing: hearing::Hearing,
     notes: notes::Notes,
     sessions: BTreeMap<SessionId, MemberId>,
+    relays: relays::Relays,
     contenders: BTreeMap<MemberId, Contender>,
     /// To be steered at the next poll.
     dirty: BTreeSet<ShardId>,
@@ -119,6 +121,7 @@ impl Director {
             hearing: hearing::Hearing::default(),
             notes: notes::Notes::new(map),
             sessions: BTreeMap::new(),
+            relays: relays::Relays::new(),
             contenders: BTreeMap::new(),
             dirty: BTreeSet::new(),
             planning: Planning::default(),
@@ -145,6 +148,7 @@ impl Director {
         self.advance(now);
         match event {
             Event::Report { session, member, report } => self.on_report(map, session, member, report),
+            Event::Relayed(session) => _ = self.relays.insert(session, now),
             Event::SessionClosed(session) => self.on_session_closed(session),
             Event::Admin { id, request } => self.on_request(map, id, request),
             Event::Applied(outcome) => self.on_applied(map, outcome),
@@ -246,6 +250,7 @@ impl Director {
         for member in self.facts.roster.silent(self.facts.now, silence) {
             self.end_session(member, &format!("it has been silent for too long: {silence:.1?}"));
         }
+        self.review_relays(map);
         if self.proposer.has_room() {
             self.give_up_on_absent_members(map);
             self.count_rests_down(map);

@@ -133,6 +133,9 @@ impl Director {
             self.facts.roster.note_registration(self.facts.now, true);
             return self.refuse(session, "the map is taking in splits that it had lost".into());
         }
+        if self.is_needlessly_relayed(map, session, member) {
+            return self.refuse(session, "others can take the place of a member that is out of reach".into());
+        }
         match &presence.session {
             Some(current) if current.start.boot != registration.boot && presence.is_heard(self.facts.now) => {
                 self.dismiss_contender(member);
@@ -160,6 +163,7 @@ impl Director {
 
     fn refuse(&mut self, session: SessionId, reason: String) {
         self.sessions.remove(&session);
+        self.relays.remove(&session);
         self.actions.push(Action::Close { session, reason });
     }
 
@@ -300,6 +304,7 @@ impl Director {
     }
 
     pub(super) fn on_session_closed(&mut self, session: SessionId) {
+        self.relays.remove(&session);
         let Some(member) = self.sessions.remove(&session) else { return };
         if self.contenders.get(&member).is_some_and(|contender| contender.session == session) {
             self.contenders.remove(&member);

@@ -62,3 +62,41 @@ fn a_gateway_that_can_connect_to_nobody_is_reported_and_moves_nothing() {
     assert_eq!(cluster.epoch_changes(), changes);
     assert!(cluster.observe().blocked.iter().any(|it| it.kind == Hindrance::Unresponsive));
 }
+
+/// They lose their sessions, and others carry the next ones.
+fn cut_from_the_leader(cluster: &mut Cluster, members: &[MemberId]) {
+    members.iter().for_each(|member| cluster.member(*member).is_relayed = true);
+    cluster.change_leader();
+    cluster.run_for(seconds(5));
+}
+
+fn down(cluster: &mut Cluster) -> Vec<MemberId> {
+    cluster.observe().members.iter().filter(|it| !it.up).map(|it| it.spec.id).collect()
+}
+
+#[test]
+fn a_member_that_is_cut_from_the_leader_is_up_only_while_its_zone_is_needed() {
+    let mut cluster = Cluster::new(&[2; 4], 32, MIB);
+    let [c, d] = ['c', 'd'].map(|zone| cluster.in_zone(zone));
+    cut_from_the_leader(&mut cluster, &c);
+    assert_eq!((down(&mut cluster), cluster.is_writable()), (c.clone(), true));
+    cluster.settle();
+
+    d.iter().for_each(|member| cluster.kill(*member));
+    cluster.run_for(seconds(5));
+    assert_eq!((down(&mut cluster), cluster.is_writable()), (d.clone(), true));
+
+    d.iter().for_each(|member| cluster.start(*member));
+    cluster.run_for(seconds(3));
+    assert_eq!(down(&mut cluster), []);
+    cluster.run_for(seconds(5));
+    assert_eq!((down(&mut cluster), cluster.is_writable()), (c, true));
+}
+
+#[test]
+fn a_member_that_is_cut_from_the_leader_is_down_if_another_of_its_zone_is_not() {
+    let mut cluster = Cluster::new(&[2; 3], 32, MIB);
+    let apart = cluster.in_zone('c')[0];
+    cut_from_the_leader(&mut cluster, &[apart]);
+    assert_eq!((down(&mut cluster), cluster.is_writable()), (vec![apart], true));
+}
