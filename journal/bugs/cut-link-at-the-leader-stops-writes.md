@@ -15,7 +15,7 @@ A path that carried the leader's side alone would still have greeted the member 
 **Rejected.** Handing the lead to a voter that reaches both ends. There may be none, and the leader hears nothing of a member that isn't a voter.
 
 **Cost.** Two channels, so it waits for format 2. In one run, writes stalled for 7.6 s. If the relay dies or freezes, the member is down until it has found another.
-The simulator has its own search for the leader, which doesn't relay. To the cores, a relayed session is an ordinary one.
+The simulator has its own search for the leader, which doesn't relay. The leader [lets in only those that it needs](relayed-members-pass-for-sound.md).
 
-**Test.** `cut_link_at_the_leader_stops_writes`, and `members_that_are_cut_from_the_leader_alone_have_sessions`, `a_leader_hangs_up_on_a_session_that_brings_nothing` and
+**Test.** `cut_link_at_the_leader_stops_writes`, and `members_that_are_cut_from_the_leader_alone_have_sessions_while_their_zones_are_needed`, `a_leader_hangs_up_on_a_session_that_brings_nothing` and
 `a_member_registers_through_another_if_it_is_greeted_and_never_heard` in `coordinator`.

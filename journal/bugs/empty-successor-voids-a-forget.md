@@ -13,6 +13,7 @@ We didn't let a forget cover the empty disk instead. That disk soon takes writes
 
 **Cost.** One field in the operator's state, which 0.4.0 drops with no harm.
 
-**What is left.** A second join that shows the folder ends the hold too, since it may be the old disk, mounted late. So a restart of that agent or of the orchestrator within those seconds can still lead to `ebb recover`.
+**A second join** that shows the folder ends the hold too, since that may be the old disk, mounted late. But the agent had made an empty folder by then, so a restart of it or of the orchestrator within those seconds
+still led to `ebb recover`. Hosts are now told of the hold, and make no folder during it.
 
 **Tests.** `a_forget_covers_a_member_until_its_host_shows_its_volume`, and the script `empty_successor_voids_a_forget`.

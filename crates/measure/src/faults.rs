@@ -14,6 +14,7 @@ use crate::shrinks::{main_job_flags, options};
 use ebb::demo::NAME;
 use ebb::lab::load::Load;
 use ebb::lab::{Lab, leader, scale, timed};
+use ebb::output::note;
 
 /// The main job's cluster with some data, and its load, ready to start.
 pub async fn loaded_cluster(run: &Run) -> Result<(Lab, Load, Status)> {
@@ -107,7 +108,11 @@ pub async fn steady(run: &Run) -> Result<Vec<Figure>> {
         lab.request(scale(NAME, members)).await?;
         let observe = |status: &Status| {
             let short = status.database_up && status.shards.fully_replicated < status.shards.total;
-            alarms += u32::from(short && !was_short);
+            if short && !was_short {
+                alarms += 1;
+                let down = Vec::from_iter(status.members.iter().filter(|it| !it.up).map(|it| &it.name));
+                note(&format!("{:?}; down: {down:?}; {:?}", status.shards, status.warnings));
+            }
             was_short = short;
         };
         lab.converge(NAME, observe).await?;
