@@ -2,7 +2,10 @@
 """The main job under the demo's load and with no cap on the drain, through the FAULT named. It must end with no person and nothing lost.
 
 The faults are `overload` (twice what the cluster serves), `slow-zone`, `hung-disk` and `power-cut` (which the machine of the leader of
-three coordinators doesn't survive). MEMBERS, RATE and DATA_MB give a smaller size, and PATIENCE the seconds that the shrink may take.
+three coordinators doesn't survive). The first three come with a deletion of every pod. So does `none`.
+
+`death` (of a survivor), `zone-crash` and `silent-zone` strike members midway, with no deletion, so that the longest stall is theirs.
+MEMBERS, RATE and DATA_MB give a smaller size, and PATIENCE the seconds that the shrink may take.
 Set TMPDIR to a disk with five times the data, and TIMEOUT to 900.
 """
 
@@ -37,6 +40,16 @@ def cut_the_power():
     assert lab.until(lambda: lab.ebb("forget", dead, check=False).returncode == 0, 30, 0.5)
 
 
+def strike(leavers):
+    members = lab.members()
+    zone = [name for name, member in members.items() if member["zone"] == "e"]
+    victims = [name for name in zone if name not in leavers][-1:] if FAULT == "death" else zone
+    lab.ebb("chaos", "freeze" if FAULT == "silent-zone" else "down", *victims)
+    lab.say(f"struck {len(victims)} members, {time.monotonic() - loaded:.0f} s into the load")
+    time.sleep(12)
+    lab.ebb("chaos", "heal")
+
+
 def has(test):
     status = json.loads(lab.ebb("status", "db", "-o", "json", check=False).stdout or "null")
     return bool(status) and test(status)
@@ -56,6 +69,7 @@ with Lab() as lab:
     load = bench("--rate", rate, "--data", f"{DATA_MB}MB", "--duration", "1h")
     lab.until(lambda: "p99" in progress.read_text() or load.poll() is not None, 600)
     lab.say("loaded")
+    loaded = time.monotonic()
     time.sleep(5)
     try:
         if FAULT == "slow-zone":
@@ -69,6 +83,8 @@ with Lab() as lab:
         lab.show()
         if FAULT == "power-cut":
             cut_the_power()
+        elif FAULT in ("death", "zone-crash", "silent-zone"):
+            strike(leavers)
         else:
             lab.children.append(subprocess.Popen([EBB, "--home", lab.home, "delete", "pods", "--all"]))
         lab.expect(lab.until(lambda: not leavers & set(lab.get("volumes")), left(), 1), "the leavers' volumes go")

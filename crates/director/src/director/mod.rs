@@ -246,8 +246,8 @@ impl Director {
         self.facts.gateways.forget_old(&self.facts.roster, self.facts.now);
         let slow_voters = map.voters.iter().filter(|voter| self.facts.health.is_sidelined(**voter));
         self.is_only_slow_voter = slow_voters.eq([&self.facts.leader]);
-        let silence = self.facts.health.tolerated_silence(self.facts.settings.silence);
-        for member in self.facts.roster.silent(self.facts.now, silence) {
+        let Facts { now, roster, health, settings, .. } = &self.facts;
+        for (member, silence) in health.too_silent(*now, roster, settings.silence) {
             self.end_session(member, &format!("it has been silent for too long: {silence:.1?}"));
         }
         self.review_relays(map);

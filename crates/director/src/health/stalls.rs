@@ -130,9 +130,22 @@ impl Health {
         self.evidence.patience_for_cores()
     }
 
-    /// How long a member may be silent, given the limit in a sound cluster.
-    pub fn tolerated_silence(&self, usual: Duration) -> Duration {
-        self.patience().clamp(usual, usual * LONGEST_SILENCE_FACTOR)
+    /// Those that have been silent for too long, given the limit in a sound cluster, each with its own limit.
+    pub fn too_silent(&self, now: Time, roster: &Roster, usual: Duration) -> BTreeMap<MemberId, Duration> {
+        let past = |patience: Duration| {
+            let limit = patience.clamp(usual, usual * LONGEST_SILENCE_FACTOR);
+            BTreeMap::from_iter(roster.silent(now, limit).into_iter().map(|member| (member, limit)))
+        };
+        // Load makes members late in every zone, so it doesn't explain one that falls silent alone.
+        let mut in_a_zone = past(self.patience_for_cores());
+        let zones =
+            BTreeSet::from_iter(self.stalls.silences.keys().filter_map(|it| Some(roster.get(*it)?.zone)));
+        let mates = roster.members.iter().filter(|(_, it)| it.session.is_some() && zones.contains(&it.zone));
+        let is_a_zone = zones.len() == 1
+            && mates.clone().all(|(member, _)| in_a_zone.contains_key(member))
+            && BTreeSet::from_iter(mates.map(|(_, it)| it.host)).len() >= COPIES;
+        in_a_zone.retain(|_, _| is_a_zone);
+        past(self.patience()).into_iter().chain(in_a_zone).collect()
     }
 
     pub fn note_stall(&mut self, now: Time, stall: Stall) {

@@ -73,3 +73,18 @@ fn shards_that_move_while_a_ping_waits_for_a_busy_member_are_not_reported_short(
     assert!(cluster.bytes_on(&leavers) < before, "nothing has moved");
     assert_eq!(seen.shards.fully_replicated, 128);
 }
+
+#[test]
+fn busy_disks_earn_silent_members_patience_unless_they_are_one_whole_zone() {
+    for (silent, is_judged) in [([6, 0], true), ([5, 0], false), ([6, 1], false)] {
+        let mut cluster = cluster();
+        let disks = cluster.members.keys().map(|member| (*member, millis(150))).collect();
+        cluster.timing = Some(Timing { disks, ..Timing::default() });
+        cluster.run_for(seconds(5));
+        let silent = cluster.pick(&silent);
+        silent.iter().for_each(|member| cluster.disturb(*member, |it| it.frozen = true));
+        cluster.run_for(millis(1500));
+        let down = cluster.observe().members.iter().filter(|it| !it.up).count();
+        assert_eq!((down, cluster.is_writable()), (if is_judged { silent.len() } else { 0 }, is_judged));
+    }
+}
