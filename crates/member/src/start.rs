@@ -72,7 +72,7 @@ fn host_memory() -> u64 {
 
 fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
     let keyring = ebb_tls::Keyring::of_host(&launch.host_folder)?;
-    let volume = Volume::lock(&launch.volume)?;
+    let volume = Volume::lock(&launch.volume, &launch.marks)?;
     let launch = MemberLaunch { volume: ".".into(), ..launch };
     huge_pages::suit_folder(&volume.data);
     let boot = BootId(rand::random());

@@ -1,6 +1,8 @@
 //! A member's hold on its volume: it syncs what it finds there, finds out whether that is a copy, keeps the [`Stamp`]
 //! in step with the log, and stops if another folder takes the volume's place, as when a disk is mounted over it.
 
+mod synced;
+
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
@@ -17,6 +19,8 @@ use ebb_protocol::launch::{DATA, MIRROR};
 use ebb_storage::{DISK_FAILURE_EXIT_CODE, DiskStore, Stamper};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{error, warn};
+
+use self::synced::SyncedTables;
 
 /// A mount is noticed at once, and a rename within this time.
 const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
@@ -43,6 +47,7 @@ pub struct Volume {
     /// Where it is expected.
     pub data: PathBuf,
     opened: File,
+    marks: PathBuf,
     stamp: Mutex<TimedStamp>,
     pub origin: Origin,
     /// Of the files that were found. It runs while the log is read.
@@ -51,13 +56,13 @@ pub struct Volume {
 
 impl Volume {
     /// Also makes it the working directory. Files are opened from there, so none is on a disk that is mounted over it.
-    pub fn lock(path: &Path) -> anyhow::Result<Volume> {
+    pub fn lock(path: &Path, marks: &Path) -> anyhow::Result<Volume> {
         let lock = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         lock.lock().context("cannot lock the volume")?;
-        Self::read(lock, path).with_context(|| format!("cannot open the data in {}", path.display()))
+        Self::read(lock, path, marks).with_context(|| format!("cannot open the data in {}", path.display()))
     }
 
-    fn read(lock: File, path: &Path) -> io::Result<Volume> {
+    fn read(lock: File, path: &Path, marks: &Path) -> io::Result<Volume> {
         rustix::process::fchdir(&lock)?;
         let data = Path::new(DATA);
         if !data.try_exists()? {
@@ -72,9 +77,10 @@ impl Volume {
             Origin::Copy => [Path::new("."), data].into_iter().try_for_each(ebb_storage::unshare)?,
         }
         let stamp = Mutex::new(TimedStamp { stamp, advanced: Instant::now() });
-        let sync = || ebb_files::sync_found(Path::new("."), |file| file.extension() == Some(MIRROR.as_ref()));
+        let synced = SyncedTables::read(marks, &opened.metadata()?);
+        let sync = move || sync_found(synced.filter(|_| matches!(origin, Origin::Original(_))));
         let syncing = Some(std::thread::Builder::new().name("ebb-sync".into()).spawn(sync)?);
-        Ok(Volume { _lock: lock, data: path.join(DATA), opened, stamp, origin, syncing })
+        Ok(Volume { _lock: lock, data: path.join(DATA), opened, marks: marks.into(), stamp, origin, syncing })
     }
 
     /// Goes on for as long as the process lives. The store is open, so a copy has its new disk id. The member and its
@@ -86,6 +92,8 @@ impl Volume {
         self.stop_if_replaced();
         // Only a new disk id must be synced before the member answers, or its next start would take yet another.
         if self.origin.is_copy_at(progress()) {
+            // A damaged log takes back tables that it had never named.
+            sync_found(None)?;
             self.note(&progress)?;
         }
         let volume = Arc::new(self);
@@ -108,6 +116,9 @@ impl Volume {
             if stamped != Some(progress()) && Instant::now() >= due {
                 due = Instant::now() + STAMP_EVERY;
                 self.warn_once(self.note(&progress).map(|noted| stamped = Some(noted)), &has_warned);
+                // Without it, the next start only takes longer.
+                let _ =
+                    self.opened.metadata().and_then(|folder| SyncedTables::of(&folder).write(&self.marks));
             }
         }
     }
@@ -138,6 +149,15 @@ impl Volume {
             std::process::exit(DISK_FAILURE_EXIT_CODE);
         }
     }
+}
+
+/// In the working directory. A mirror is synced if it is used.
+fn sync_found(synced: Option<SyncedTables>) -> io::Result<()> {
+    let data = Path::new(".").join(DATA);
+    ebb_files::sync_found(Path::new("."), |file| {
+        file.extension() == Some(MIRROR.as_ref())
+            || file.parent() == Some(&data) && synced.as_ref().is_some_and(|it| it.has(file))
+    })
 }
 
 /// Outdates every copy of the log that lacks its latest sync.
