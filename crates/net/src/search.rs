@@ -47,6 +47,8 @@ impl Whereabouts {
 struct Attempt {
     open: bool,
     not_before: Time,
+    /// Before that, which doubles each time in a row.
+    pause: Duration,
 }
 
 /// One search, whose clock starts at zero.
@@ -73,7 +75,14 @@ impl Search {
     }
 
     pub fn read_directory(&mut self, directory: Directory) {
-        let named = self.suspects.iter().map(|(member, _)| member).chain(&directory.coordinators);
+        // Its member has left that address since.
+        let has_moved = |(member, address): &Contact| {
+            self.directory.members.get(member) == Some(address)
+                && directory.members.get(member).is_some_and(|listed| listed != address)
+        };
+        let moved = Vec::from_iter(self.suspects.extract_if(.., has_moved));
+        let named =
+            self.suspects.iter().chain(&moved).map(|(member, _)| member).chain(&directory.coordinators);
         // A new cluster has no coordinators yet, and is usually seeded at its first member.
         let seed = directory.members.keys().next().filter(|_| directory.coordinators.is_empty());
         let listed = named.chain(seed).filter_map(|member| Some((*member, *directory.members.get(member)?)));
@@ -106,6 +115,7 @@ impl Search {
 
     /// Takes a hint, and says whether its sender is worth keeping on the line.
     pub fn heard(&mut self, from: Contact, hint: &Whereabouts) -> bool {
+        self.attempts.entry(from).or_default().pause = Duration::ZERO;
         for (member, address) in hint.contacts() {
             self.suspects.insert((member, address));
             self.suspects.extend(self.directory.members.get(&member).map(|listed| (member, *listed)));
@@ -115,8 +125,9 @@ impl Search {
 
     pub fn ended(&mut self, contact: Contact, now: Time) {
         // After a mass restart most addresses are dead for good, and their successors come by the directory.
-        let pause = self.patience(now).max(now / 4).min(SLOWEST_RETRY);
-        self.attempts.insert(contact, Attempt { open: false, not_before: now + pause });
+        let last = self.attempts.get(&contact).map_or(Duration::ZERO, |it| it.pause);
+        let pause = self.patience(now).max(now / 4).max(2 * last).min(SLOWEST_RETRY);
+        self.attempts.insert(contact, Attempt { open: false, not_before: now + pause, pause });
     }
 
     /// When to read the directory and call [`due`](Self::due) again, if nothing happens before.

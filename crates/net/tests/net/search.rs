@@ -60,3 +60,22 @@ fn every_member_is_asked_in_the_end_at_a_modest_rate() {
     assert!(asked.len() < 1000);
     assert_eq!(asked.into_iter().collect::<BTreeSet<_>>().len(), 20);
 }
+
+#[test]
+fn dead_addresses_are_asked_ever_less_often_and_not_once_their_members_have_moved() {
+    let (mut search, mut now) = (search(), Time::ZERO);
+    let mut ask_for_a_second = |search: &mut Search| {
+        let (end, mut times) = (now + Time::from_secs(1), 0);
+        while now < end {
+            for asked in search.due(now) {
+                search.ended(asked, now);
+                times += usize::from(asked == contact(1, 1));
+            }
+            now = search.next_wake(now);
+        }
+        times
+    };
+    assert!((5..=8).contains(&ask_for_a_second(&mut search)));
+    search.read_directory(directory(2));
+    assert_eq!(ask_for_a_second(&mut search), 0);
+}
