@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
@@ -76,6 +77,8 @@ pub struct Contacts {
     pub handshakes: Arc<Handshakes>,
     pub loops: Arc<Loops>,
     pub outlook: watch::Sender<Outlook>,
+    /// It has a whole view, by which no client would be sent here.
+    is_in_no_map: AtomicBool,
     pub kept_replies: KeptReplies,
     pub scripts: ebb_resp::Scripts,
     pub statistics: Statistics,
@@ -114,6 +117,10 @@ pub struct Asked {
 impl Asked {
     pub fn must_lose_its_clients(&self) -> bool {
         self.is_to_seal || self.is_isolated || self.is_slow
+    }
+
+    fn is_sealing(&self) -> bool {
+        self.is_to_seal && self.sealed != Some(self.seals)
     }
 
     pub fn is_only_slow(&self) -> bool {
@@ -185,6 +192,7 @@ impl Contacts {
             handshakes: gateway.handshakes.clone(),
             loops: Arc::new(Loops::new(gateway.threads.clone(), gateway.last_service)),
             outlook: watch::Sender::new(outlook),
+            is_in_no_map: false.into(),
             kept_replies: KeptReplies::default(),
             scripts: Default::default(),
             statistics: Statistics::default(),
@@ -203,9 +211,27 @@ impl Contacts {
         self.outlook.send_modify(|outlook| {
             change(outlook);
             let (homes, alive) = (outlook.homes(self.address), outlook.gateways(self.address));
+            self.is_in_no_map
+                .store(outlook.is_ready && !outlook.sends_clients_to(&homes, self.address), Relaxed);
             self.post.moves(|moves, now| moves.set_ranking(homes, alive, now));
         });
         self.loops.in_use().for_each(|id| self.loops.tell(id, Event::News));
+    }
+
+    /// Waits for `pause`. Most gateways of a large cluster have never had a client, and are in no client's map. Those wait
+    /// for `if_unknown` in all, or until something is asked of them.
+    pub async fn rest(&self, pause: Duration, if_unknown: Duration) {
+        let (arrival, mut asked) = (self.loops.arrivals.notified(), self.asked.subscribe());
+        sleep(pause).await;
+        let used = self.loops.metrics();
+        let is_unknown = self.is_in_no_map.load(Relaxed) && used.requests + used.connections == 0;
+        if is_unknown && self.role == Role::Host && !asked.borrow().is_sealing() {
+            tokio::select! {
+                () = sleep(if_unknown.saturating_sub(pause)) => {}
+                () = arrival => {}
+                _ = asked.changed() => {}
+            }
+        }
     }
 
     /// Only a host's gateway measures its clients. `None` stands for those that follow no map.

@@ -22,7 +22,7 @@ use tokio::time::{Instant, interval, sleep, timeout, timeout_at};
 
 use super::contacts::{Contacts, Line};
 use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question, View, ViewChanges, Welcome};
-use super::{Role, probe};
+use super::{Members, Role, probe};
 
 /// A source that overstays its poll by this long is dropped. It may be the member whose shards are about to move.
 const SOURCE_GRACE: Duration = Duration::from_millis(500);
@@ -41,6 +41,10 @@ const LONGEST_GAP_BETWEEN_OTHERS: Duration = Duration::from_secs(2);
 const ASKED_AT_ONCE: usize = 8;
 /// A gateway goes through every member at each change, so a large cluster's are asked for less often.
 const VIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(50);
+/// The same for a gateway that no client knows. Each view costs it and its member work for every member, so with this gap
+/// a second of change costs them the same at any size.
+const UNKNOWN_GAP_PER_MEMBER: Duration = Duration::from_millis(3);
+const LONGEST_UNKNOWN_GAP: Duration = Duration::from_secs(6);
 /// A member drops what it is told while it has no session with the coordinators.
 const REPEAT_UNPLACED_EVERY: Duration = Duration::from_millis(100);
 /// A line for new addresses is closed once none has come for this long.
@@ -54,6 +58,10 @@ pub async fn run(contacts: Arc<Contacts>) {
         probe::run(&contacts),
         check_in_with_local_members(&contacts)
     );
+}
+
+pub(super) fn gap_if_unknown(members: usize) -> Duration {
+    LONGEST_UNKNOWN_GAP.min(UNKNOWN_GAP_PER_MEMBER * members as u32)
 }
 
 fn has_a_table(contacts: &Contacts) -> bool {
@@ -127,15 +135,16 @@ impl Follower<'_> {
             }
             let news = self.latest().take_in(news);
             let was_cut_off = std::mem::replace(&mut source.is_cut_off, news.is_cut_off);
-            let gap = news.view.as_ref().map(|view| VIEW_GAP_PER_MEMBER * view.members.len() as u32);
-            if gap.is_some() || was_cut_off != source.is_cut_off || self.has_a_later_table(source) {
+            let members = news.view.as_ref().map(|view| view.members.len());
+            if members.is_some() || was_cut_off != source.is_cut_off || self.has_a_later_table(source) {
                 self.pass_on(news, source);
             }
             if was_cut_off != source.is_cut_off {
                 return Some(());
             }
-            if let Some(gap) = gap {
-                sleep(FIRST_PAUSE + gap).await;
+            if let Some(members) = members {
+                let gap = FIRST_PAUSE + VIEW_GAP_PER_MEMBER * members as u32;
+                self.contacts.rest(gap, gap_if_unknown(members)).await;
             }
         }
     }
@@ -205,6 +214,8 @@ impl Follower<'_> {
             }
             // A source that is only cut off, or a member of this host, is likely to do as soon as any other.
             let local = members.borrow().local.iter().next().copied().filter(|_| !needs_coordinators);
+            let local_address = |members: &Members| members.addresses.get(&local?).copied();
+            let dialled = local_address(&members.borrow());
             if (needs_coordinators || local.is_some()) && Instant::now() < next_other {
                 let local = local.filter(|_| attempts.is_empty());
                 attempts.extend(local.map(|member| self.greet((member, None))));
@@ -212,7 +223,7 @@ impl Follower<'_> {
                 attempts.extend(untried.pop().map(|candidate| self.greet(candidate)));
                 (next_other, gap) = (Instant::now() + jittered(gap), LONGEST_GAP_BETWEEN_OTHERS.min(gap * 3));
             }
-            let mut next = std::pin::pin!(sleep(jittered(pause)));
+            let mut next = std::pin::pin!(self.contacts.rest(jittered(pause), jittered(2 * LONGEST_PAUSE)));
             pause = LONGEST_PAUSE.min(pause * 3 / 2);
             loop {
                 tokio::select! {
@@ -226,9 +237,13 @@ impl Follower<'_> {
                             }
                         }
                     }
-                    Ok(()) = members.changed(), if pause > 4 * FIRST_PAUSE => {
-                        (untried, pause) = (Vec::new(), FIRST_PAUSE);
-                        break;
+                    Ok(()) = members.changed(), if local.is_some() || pause > 4 * FIRST_PAUSE => {
+                        untried.clear();
+                        // Others' new addresses are no reason to dial an old one again.
+                        if local.is_none() || local_address(&members.borrow()) != dialled {
+                            pause = FIRST_PAUSE;
+                            break;
+                        }
                     }
                     () = &mut next => break,
                 }
@@ -362,7 +377,10 @@ async fn check_in(
             }
         }
         let moved = members.wait_for(|members| members.addresses.get(&member).copied() != address);
-        let has_moved = timeout(jittered(pause), moved).await.is_ok_and(|moved| moved.is_ok());
+        let has_moved = tokio::select! {
+            moved = moved => moved.is_ok(),
+            () = contacts.rest(jittered(pause), jittered(LONGEST_PAUSE)) => false,
+        };
         pause = if has_moved { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 3 / 2) };
     }
 }

@@ -79,6 +79,7 @@ pub struct Loops {
     service: ServiceId,
     parts: Vec<Part>,
     placed: Notify,
+    pub arrivals: Notify,
 }
 
 /// A connection's place in a loop, which counts until this is dropped.
@@ -92,7 +93,7 @@ pub struct Placement {
 impl Loops {
     pub fn new(threads: Arc<Threads>, service: ServiceId) -> Self {
         let parts = threads.handles.iter().map(|_| Part::default()).collect();
-        Self { threads, service, parts, placed: Notify::new() }
+        Self { threads, service, parts, placed: Notify::new(), arrivals: Notify::new() }
     }
 
     /// The first has the listener. Clusters begin at different loops.
@@ -123,6 +124,7 @@ impl Loops {
         handles[in_loop].connections.fetch_add(1, SeqCst);
         self.parts[in_loop].connections.fetch_add(1, SeqCst);
         self.placed.notify_one();
+        self.arrivals.notify_waiters();
         Placement { loops: self.clone(), in_loop, number: last_connection.fetch_add(1, SeqCst) + 1 }
     }
 

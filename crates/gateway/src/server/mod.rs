@@ -280,10 +280,14 @@ impl Service {
     }
 
     pub fn set_members(&self, members: Members) {
-        self.contacts.revise(|outlook| {
-            outlook.endpoint = members.endpoint;
-            outlook.users.advance_to(&members.users);
-        });
+        let differs =
+            |outlook: &view::Outlook| outlook.endpoint != members.endpoint || outlook.users != members.users;
+        if differs(&self.contacts.outlook.borrow()) {
+            self.contacts.revise(|outlook| {
+                outlook.endpoint = members.endpoint;
+                outlook.users.advance_to(&members.users);
+            });
+        }
         self.members.send_if_modified(|known| std::mem::replace(known, members.clone()) != members);
     }
 

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Role;
 use super::contacts::Contacts;
+use super::feed::gap_if_unknown;
 use super::view::{CLIENT_GATEWAYS, MemberView, Outlook, View};
 
 const PAUSE: Duration = Duration::from_millis(500);
@@ -163,7 +164,8 @@ async fn judge_doubtful_gateways(contacts: &Contacts) {
     let (mut suspects, mut alone_since) = (BTreeMap::<SocketAddr, Instant>::new(), None::<Instant>);
     let (mut verdicts, mut has_had_clients) = (Verdicts::default(), false);
     loop {
-        sleep(PAUSE).await;
+        let members = contacts.outlook.borrow().view.members.len();
+        contacts.rest(PAUSE, gap_if_unknown(members)).await;
         let mut named = std::mem::take(&mut *contacts.sightings.named());
         has_had_clients = has_had_clients || !named.is_empty() || contacts.loops.metrics().requests > 0;
         named.extend(suspects.keys());

@@ -146,6 +146,14 @@ impl Outlook {
         Ranking { candidates, endpoint: self.endpoint }
     }
 
+    /// Whether any client's map may name this gateway.
+    pub fn sends_clients_to(&self, homes: &Homes, gateway: SocketAddr) -> bool {
+        let placed =
+            self.clients.places.values().flat_map(|it| [it.gateway, it.standby, it.former]).flatten();
+        let placed = placed.filter_map(|member| self.view.member(member)?.gateway.address());
+        homes.gateways.hashed.candidates.iter().map(|it| it.gateway).chain(placed).any(|it| it == gateway)
+    }
+
     /// All from which a client can start.
     pub fn gateways(&self, myself: SocketAddr) -> BTreeSet<SocketAddr> {
         self.view.members.iter().filter_map(|member| self.live_gateway(member, myself)).collect()

@@ -240,3 +240,49 @@ async fn a_gateway_with_no_map_does_not_call_the_cluster_empty() {
     let (_frozen, silent) = listen().await;
     assert!(Client::start(silent).await.ask("DBSIZE\r\n").await.starts_with("-UNCERTAIN not run"));
 }
+
+/// The member is a mock, and has a new view of 2,000 members whenever it is asked.
+#[tokio::test]
+async fn a_gateway_that_no_client_knows_follows_the_map_at_leisure_until_one_comes() {
+    let ((listener, listed), (asked, mut questions)) = (listen().await, watch::channel(0));
+    let member = |id| MemberView {
+        id: MemberId(id),
+        address: None,
+        is_up: true,
+        zone: None,
+        is_leaving: false,
+        gateway: Presence::Absent,
+    };
+    let (primaries, members) = (vec![Some(MEMBER)], (1..=2000).map(member).collect());
+    let view = View { version: 1, sharding: Sharding::even(1), primaries, members };
+    tokio::spawn(async move {
+        let (endpoint, mut sent) =
+            (Endpoint::new(CLUSTER, MEMBER, BootId(1), KEY, &KEYRING), View::default());
+        let (peer, stream) = loop {
+            if let Ok(line) = endpoint.accept(listener.accept().await.unwrap().0).await {
+                break line;
+            }
+        };
+        let (mut reader, mut writer) = endpoint.framed(peer.member, stream);
+        while let Ok(Question::MapAndClients) = reader.next().await {
+            asked.send_modify(|count| *count += 1);
+            let news = News { lineage: 0, is_cut_off: false, view: Some(sent.advance_to(view.clone())) };
+            writer.send(&(news, None::<()>)).await.unwrap();
+        }
+    });
+    let (port, address) = listen().await;
+    let mut gateway =
+        Gateway::start(Role::Host, Limits::of_process(), &std::env::temp_dir(), &KEYRING).unwrap();
+    let entrance = Entrance { listeners: vec![port.into_std().unwrap()], ..Entrance::adopting(address) };
+    let members = Members { addresses: [(MEMBER, listed)].into(), ..Members::default() };
+    let (began, access) = (Instant::now(), Access { cluster: CLUSTER, peer_key: KEY.into() });
+    let _service = gateway.serve(access, entrance, members);
+    questions.wait_for(|count| *count >= 2).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let most_at_leisure = || 2 + began.elapsed().as_secs() / 6;
+    assert!(*questions.borrow() <= most_at_leisure());
+
+    let _client = TcpStream::connect(address).await.unwrap();
+    let is_prompt = questions.wait_for(|count| *count > most_at_leisure() + 2);
+    assert!(matches!(tokio::time::timeout(Duration::from_secs(60), is_prompt).await, Ok(Ok(_))));
+}
