@@ -2,8 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -25,16 +25,20 @@ const TRIAL_INTERVAL: Duration = Duration::from_secs(5);
 /// Far longer than any sync of a disk that is merely busy.
 const HUNG: Duration = Duration::from_secs(30);
 
+/// With the folder in memory that it is for. A new one would read the list of mounts again.
+type KeptMeter = Mutex<Option<(PathBuf, SpaceMeter)>>;
+
 /// Keeps the reporter's figures current.
 pub(super) async fn watch(agent: Arc<Agent>) {
     let (mut report, mut next_trial) = (DiskReport::default(), Instant::now() + TRIAL_INTERVAL);
+    let meter = Arc::new(KeptMeter::default());
     loop {
         let with_trial = Instant::now() >= next_trial || report.fault.is_some();
         if with_trial {
             next_trial = Instant::now() + TRIAL_INTERVAL;
         }
-        let (for_thread, last) = (agent.clone(), report.clone());
-        let mut looking = std::pin::pin!(off_thread(move || look(&for_thread, last, with_trial)));
+        let (for_thread, meter, last) = (agent.clone(), meter.clone(), report.clone());
+        let mut looking = std::pin::pin!(off_thread(move || look(&for_thread, &meter, last, with_trial)));
         let looked = loop {
             if let Ok(looked) = timeout(HUNG, &mut looking).await {
                 break looked;
@@ -47,11 +51,12 @@ pub(super) async fn watch(agent: Arc<Agent>) {
             report = looked;
             agent.reporter.disk(report.clone());
         }
-        sleep(HEARTBEAT / 2).await;
+        // Just before a heartbeat is due, so that the figures need no report of their own.
+        sleep(HEARTBEAT * 7 / 10).await;
     }
 }
 
-fn look(agent: &Agent, last: DiskReport, with_trial: bool) -> Result<DiskReport> {
+fn look(agent: &Agent, meter: &KeptMeter, last: DiskReport, with_trial: bool) -> Result<DiskReport> {
     if let Err(unmounted) = agent.dir.check_mount() {
         return Ok(DiskReport { fault: Some(unmounted.to_string()), ..DiskReport::default() });
     }
@@ -67,7 +72,10 @@ fn look(agent: &Agent, last: DiskReport, with_trial: bool) -> Result<DiskReport>
         Err(_) if fault.is_some() => return Ok(DiskReport { fault, ..last }),
         memory => memory?,
     };
-    let measured = SpaceMeter::new(&volumes, &memory).measure();
+    let mut meter = meter.lock().expect("a panic ends the process");
+    meter.take_if(|(folder, _)| *folder != memory);
+    let measured =
+        meter.get_or_insert_with(|| (memory.clone(), SpaceMeter::new(&volumes, &memory))).1.measure();
     let (space, members) = if fault.is_some() { measured.unwrap_or_default() } else { measured? };
     let held =
         Vec::from_iter(members.into_iter().map(|((cluster, member), usage)| (cluster, member, usage.data)));
