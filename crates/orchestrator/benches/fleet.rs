@@ -36,14 +36,17 @@ async fn measure(clusters: u32, members: u32, hosts: u32) -> anyhow::Result<()> 
     let home = Home::new(folder.path())?;
     let mut orchestrator = Orchestrator::start(&home, clusters * members).await?;
     let (client, joined) = (Client::for_home(&home)?, watch::Sender::new(0));
-    let mut tasks = tokio::task::JoinSet::new();
+    // The orchestrator dials the members for their status, and this port refuses it.
+    let closed = tokio::net::TcpSocket::new_v4()?;
+    closed.bind(([0; 4], 0).into())?;
+    let (port, mut tasks) = (closed.local_addr()?.port(), tokio::task::JoinSet::new());
     let all_joined = async |times| {
         let _ = joined.subscribe().wait_for(|count| *count >= times * hosts).await;
         Ok(())
     };
     let join = async {
         for index in 0..hosts {
-            tasks.spawn(agent(Client::for_home(&home)?, index, joined.clone()));
+            tasks.spawn(agent(Client::for_home(&home)?, index, port, joined.clone()));
             tasks.spawn(gateway(Client::for_home(&home)?, index));
         }
         all_joined(1).await
@@ -57,6 +60,7 @@ async fn measure(clusters: u32, members: u32, hosts: u32) -> anyhow::Result<()> 
     };
     orchestrator.time("create", create).await?;
     orchestrator.time("rest", sleep(Duration::from_secs(8)).map(Ok)).await?;
+    orchestrator.time("status of the fleet, with no leader", client.fleet().map(|it| it.map(drop))).await?;
     let restart = async {
         client.command(Command::DeletePods { pods: PodSelection::All, new_addresses: true }, false).await?;
         start_pods(&client, |_| None).await
@@ -134,22 +138,23 @@ async fn start_pods(client: &Client, new_volume: impl Fn(u32) -> Option<String>)
     Ok(())
 }
 
-async fn agent(client: Client, index: u32, joined: watch::Sender<u32>) {
+async fn agent(client: Client, index: u32, port: u16, joined: watch::Sender<u32>) {
     let host = format!("h{index}");
     loop {
         if client.join(Join::new(&host, &format!("z{}", index % 5))).await.is_ok() {
             joined.send_modify(|count| *count += 1);
-            let _ = run_pods(&client, &host).await;
+            let _ = run_pods(&client, &host, port).await;
         }
         sleep(RETRY).await;
     }
 }
 
-async fn run_pods(client: &Client, host: &str) -> Result<()> {
+async fn run_pods(client: &Client, host: &str, port: u16) -> Result<()> {
     let mut objects = client.watch(Filter::Host(host.into()));
     let (report, mut news) = watch::channel(Report { host: host.into(), ..Default::default() });
     let started = |pod: &Pod| {
-        let address = Some(([127, 0, 0, 1], pod.metadata.uid.0 as u16).into());
+        let [low, high, ..] = pod.metadata.uid.0.to_le_bytes();
+        let address = Some(([127, 1, high, low], port).into());
         let status = PodStatus { pid: Some(1), address, ..Default::default() };
         PodReport { name: pod.metadata.name.clone(), uid: pod.metadata.uid, status }
     };
