@@ -11,8 +11,8 @@ use super::topics::{Topic, host_of};
 use super::{Feed, View};
 
 /// A host goes through all the addresses that it follows at each batch of them, so batches come this far apart.
-const BATCH_GAP_PER_ADDRESS: Duration = Duration::from_millis(1);
-const LONGEST_BATCH_GAP: Duration = Duration::from_secs(1);
+const BATCH_GAP_PER_ADDRESS: Duration = Duration::from_millis(3);
+const LONGEST_BATCH_GAP: Duration = Duration::from_secs(3);
 
 impl Feed {
     /// Waits up to `patience` for a change.
