@@ -1,4 +1,4 @@
-# Open: with many shards, a restart on full disks stops reads
+# With many shards, a restart on full disks stopped reads
 
 **Found by** an independent test of fixes, by a model.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The new epochs use up the spare room of the coordinators' log.
 
-**Fix.** None has been tried. A reserve that grows with the shards would put it off.
+**Fix.** A larger reserve alone would only put it off, since the log is compacted into a new file. So a coordinator keeps room for its log to grow until the next checkpoint, and an empty file with room for the one after.
+On a full disk that file becomes the new log, and the old log's blocks become the next such file.
 
-**Cost.** None.
+We didn't write over the old log instead. A copy of the folder may have a hard link to it, and so has a log that was set aside.
 
-**Tests.** `outage/restart_on_full_disks_stops_reads`, which is expected to fail.
+**Cost.** About 5 MiB of disk for each coordinator, and more with thousands of shards.
+
+**Tests.** `outage/restart_on_full_disks_stops_reads`. `a_coordinators_host_fills_up_and_the_others_carry_on` needs the log to run out of room, so it now takes that room away first.

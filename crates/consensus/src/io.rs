@@ -20,8 +20,9 @@ use crate::{Recovered, Write, WriteId};
 const FULL_DISK_RETRY: Duration = Duration::from_millis(200);
 
 pub struct Disk {
-    /// Otherwise a full disk ends [`Self::serve`].
-    pub waits_for_room: bool,
+    /// For a node that is to outlast a full disk, which otherwise ends [`Self::serve`].
+    compact_after_bytes: Option<usize>,
+    checkpoint_bytes: usize,
     log_path: PathBuf,
     mark_path: PathBuf,
     mark: Option<File>,
@@ -35,7 +36,8 @@ pub struct Disk {
 impl Disk {
     /// The log gets a folder of its own, which is made with the first write. The mark must be where a reboot removes it.
     pub fn open(log_path: PathBuf, mark_path: PathBuf) -> io::Result<(Self, Recovered)> {
-        let Contents { file, log: bytes, tail, is_framed } = unless_missing(Contents::read(&log_path))?;
+        let Contents { file, log: bytes, tail, is_framed, first_bytes } =
+            unless_missing(Contents::read(&log_path))?;
         let stamp = Stamp::read(log_path.parent().expect("the log has a folder of its own"))?;
         let mark = Some(unless_missing(fs::read(&mark_path))?).filter(|mark| !mark.is_empty());
         let mark = mark.unwrap_or_else(|| mark_from(stamp.origin()));
@@ -56,7 +58,8 @@ impl Disk {
         found.unproved.take_if(|_| log.is_none());
         Ok((
             Self {
-                waits_for_room: false,
+                compact_after_bytes: None,
+                checkpoint_bytes: first_bytes,
                 log,
                 log_path,
                 mark_path,
@@ -67,6 +70,18 @@ impl Disk {
             },
             found,
         ))
+    }
+
+    /// From now on it keeps room for a node that compacts after so many bytes, and waits if the disk is full all the same.
+    pub fn outlast_a_full_disk(&mut self, compact_after_bytes: usize) {
+        self.compact_after_bytes = Some(compact_after_bytes);
+        self.set_room_aside();
+    }
+
+    fn set_room_aside(&self) {
+        if let Some((log, compact_after_bytes)) = self.log.as_ref().zip(self.compact_after_bytes) {
+            let _ = log.set_room_aside(&self.log_path, self.checkpoint_bytes, compact_after_bytes);
+        }
     }
 
     /// The logs that gave way to a later lineage.
@@ -94,7 +109,7 @@ impl Disk {
             }
             let mut has_warned = false;
             while let Err(error) = self.write(&batch) {
-                if !(is_full(&error) && self.waits_for_room) {
+                if !(is_full(&error) && self.compact_after_bytes.is_some()) {
                     return Err(error);
                 }
                 if !std::mem::replace(&mut has_warned, true) {
@@ -121,6 +136,9 @@ impl Disk {
         }
         self.clear_stamp()?;
         self.log = Some(LogFile::replace(&self.log_path, &batch.bytes)?);
+        self.checkpoint_bytes = batch.bytes.len();
+        // At once, while the room that the old file had is still free.
+        self.set_room_aside();
         Ok(())
     }
 

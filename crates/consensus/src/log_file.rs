@@ -25,6 +25,8 @@ pub struct Contents {
     /// With the last frame's number. `None` if the file is to be replaced.
     pub tail: Option<(Tail, u64)>,
     pub is_framed: bool,
+    /// The first frame's, which has the checkpoint.
+    pub first_bytes: usize,
 }
 
 impl Contents {
@@ -43,8 +45,9 @@ impl Contents {
             // A gap before a trailer is how a log shows that.
             log.extend([0].into_iter().chain(trailer()));
         }
-        let last = frames.len() as u64;
-        Ok(Self { tail: (is_framed && !scan.is_worn).then_some((scan.tail, last)), file, log, is_framed })
+        let (last, first_bytes) = (frames.len() as u64, payloads.first().map_or(0, |it| it.len()));
+        let tail = (is_framed && !scan.is_worn).then_some((scan.tail, last));
+        Ok(Self { tail, file, log, is_framed, first_bytes })
     }
 }
 
@@ -73,8 +76,20 @@ impl LogFile {
             sync_folder_of(folder)?;
         }
         let file = [first_block(), file_of(SALT, 1, &[records]), vec![0; SPARE_BYTES]].concat();
-        ebb_files::replace(path, &file)?;
+        ebb_files::replace_using_room(path, &file)?;
         Self::reopen(path, (Scan::of(SALT, &file).tail, 1))
+    }
+
+    /// Enough to reach the next checkpoint, and the one after. A record may be as large as a checkpoint, and frames may
+    /// leave half of the file unused.
+    pub fn set_room_aside(
+        &self,
+        path: &Path,
+        checkpoint_bytes: usize,
+        compact_after_bytes: usize,
+    ) -> io::Result<()> {
+        let records = compact_after_bytes.max(2 * checkpoint_bytes) + checkpoint_bytes;
+        ebb_files::set_room_aside(self.file(), path, (checkpoint_bytes + 2 * records + SPARE_BYTES) as u64)
     }
 
     pub fn append(&mut self, records: &[u8]) -> io::Result<()> {

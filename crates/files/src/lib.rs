@@ -7,6 +7,7 @@ mod found;
 pub mod log;
 mod readers;
 mod replace;
+mod room;
 pub mod stamp;
 mod unproved;
 
@@ -15,6 +16,7 @@ pub use block::{BlockFormat, Broken};
 pub use found::{sync_found, sync_found_or_disk};
 pub use readers::Readers;
 pub use replace::{open_private, replace, replace_even_if_full, replace_unsynced, sync_folder_of, unshare};
+pub use room::{replace_using_room, set_room_aside};
 pub use unproved::read_from_device;
 
 /// What the kernel reads and writes as one, and a loss of power may spoil as one.

@@ -177,10 +177,15 @@ fn a_coordinators_host_fills_up_and_the_others_carry_on() {
         }
         assert_eq!(restarts(), 0, "a process died of a log line");
 
-        // The coordinator's own log has room set aside, which takes more epochs to use up.
+        // The coordinator's own log has room set aside, which is taken from it here.
         let volume =
             trial.ebb.list("get volumes").into_iter().find(|volume| volume["name"] == *coordinator[0]);
         let path = format!("{}/coordinator/log", volume.unwrap()["path"].as_str().unwrap());
+        fs::remove_file(PathBuf::from(&path).with_file_name("room")).unwrap();
+        let log = File::options().write(true).open(&path).unwrap();
+        log.set_len(log.metadata().unwrap().len()).unwrap();
+        drop(log);
+        disks.iter().for_each(Disk::fill);
         let change_epochs = || {
             let before = std::fs::read(&path).unwrap();
             trial.ebb.ok(&format!("delete pods {others}"));

@@ -104,11 +104,11 @@ fn run(
     let _ = rustix::process::setpriority_process(None, NICENESS);
     let (mut disk, mut found) =
         Disk::open(log_path(&shared.launch), shared.launch.marks.join(COORDINATOR_MARK))?;
-    // Stopping would end the member's reads too.
-    disk.waits_for_room = true;
     let mut taken_over = Some(shared.launch.volume.join(TAKEN_OVER)).filter(|file| file.exists());
     found.is_copy |= taken_over.is_some();
     let mut settings = Settings::default();
+    // A member that restarts needs new epochs before it can serve even reads.
+    disk.outlast_a_full_disk(settings.compact_after_bytes);
     settings.director.features = ebb_protocol::format::Features::of_process().clone();
     let mut core = Coordinator::new(Duration::ZERO, shared.launch.member, rand::random(), found, settings)
         .map_err(io::Error::other)?;
