@@ -57,4 +57,15 @@ Ninety nearly empty members (14 files and folders each) did show a cost, at a lo
 
 It has not been timed by itself on a quiet machine, or under the main job's load.
 
+## Tables that the last process had synced
+
+Under the main job's load, the cost did show. In three restarts of 90 members on a crowded machine, the median member waited 80, 110 and 280 ms for these syncs after its store was open. Their threads took 0.6 to 1.3 s of the
+restart's 14 to 17 s of processor time, mostly in flushes of the device. Nearly all of the files are tables.
+
+A running member has synced what it found, and syncs a table before its log names it. So with each stamp it leaves a note in the host's memory, with its folder's inode and time of change. The next process skips the
+tables that were last changed before then. That is the option of change times above, without its two faults: `chown -R` doesn't reach the note, and the note has the clock's offset from the uptime, so a step voids it.
+A reboot, a copy's stamp or a new disk id also means that everything is synced.
+
+The price is a table that someone swaps under a running member. The next start used to sync it, and now doesn't. The gain is in [the course of a restart](course-of-a-restart.md).
+
 The scripts are `power_cut_just_after_a_copy_starts` and `power_cut_after_files_are_put_back`.
