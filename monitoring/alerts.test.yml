@@ -246,3 +246,21 @@ tests:
             exp_annotations:
               summary: "Requests to full get errors. Run: ebb diagnose full"
               runbook_url: docs/alerts.md#ebbclientsfailing
+
+  - name: the hosts' own metrics report errors once the orchestrator is gone
+    interval: 30s
+    input_series:
+      - {series: 'ebb_operator_up', values: 1x10 stale}
+      - {series: 'ebb_gateway_requests_total{cluster="db", host="a-1"}', values: 0+1000x30}
+      - {series: 'ebb_gateway_errors_total{cluster="db", host="a-1", error="oom"}', values: 0+100x30}
+      - {series: 'ebb_gateway_requests_total{cluster="well", host="a-1"}', values: 0+1000x30}
+      - {series: 'ebb_gateway_errors_total{cluster="well", host="a-1", error="moved"}', values: 0+100x30}
+    alert_rule_test:
+      - {alertname: EbbClientsSufferUnwatched, eval_time: 5m}
+      - alertname: EbbClientsSufferUnwatched
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {cluster: db, severity: page}
+            exp_annotations:
+              summary: "Requests to db are slow or failing, and the orchestrator is down. Run: ebb status db"
+              runbook_url: docs/alerts.md#ebbclientssufferunwatched

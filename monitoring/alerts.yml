@@ -284,10 +284,24 @@ groups:
           summary: "There are only two controllers, so the loss of either stops the orchestrator. Run: ebb up --join"
           runbook_url: docs/alerts.md#ebbtwocontrollers
 
+      # It needs the hosts' own metrics. While the orchestrator is there, EbbClientsSlow and EbbClientsFailing say this.
+      - alert: EbbClientsSufferUnwatched
+        expr: >
+          (
+            histogram_quantile(0.99, sum by (cluster, le) (rate(ebb_gateway_latency_seconds_bucket[2m]))) > 0.5
+            or sum by (cluster) (rate(ebb_gateway_errors_total{error!="moved"}[2m]))
+              > 0.01 * sum by (cluster) (rate(ebb_gateway_requests_total[2m]))
+          ) and on () absent(ebb_operator_up)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Requests to {{ $labels.cluster }} are slow or failing, and the orchestrator is down. Run: ebb status {{ $labels.cluster }}"
+          runbook_url: docs/alerts.md#ebbclientssufferunwatched
+
       - alert: EbbOrchestratorDown
         expr: absent(ebb_operator_up)
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "The orchestrator cannot be scraped, so no other Ebb alert can fire. Run: ebb up"
+          summary: "The orchestrator cannot be scraped, so most other Ebb alerts can't fire. Run: ebb up"
           runbook_url: docs/alerts.md#ebborchestratordown

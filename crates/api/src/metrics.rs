@@ -67,6 +67,9 @@ pub struct GatewayReport {
     /// Once it has served a request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub process: Option<ebb_protocol::metrics::vitals::ProcessUsage>,
+    /// Where it serves its host's metrics.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_address: Option<std::net::SocketAddr>,
 }
 
 /// What the orchestrator has measured of one cluster since its last review.

@@ -142,6 +142,8 @@ pub enum Query {
         /// It is heeded only for a caller who may see the names of keys.
         names_tags: bool,
     },
+    /// From a host's gateway: who may read its metrics.
+    Viewers,
 }
 
 /// Which objects a watch copies.

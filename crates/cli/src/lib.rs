@@ -55,9 +55,7 @@ pub fn main() -> ExitCode {
         Action::Internal { role, path } => return role::play(role, &path),
         Action::Install(action) => home().and_then(|home| install::run(&home, action, format)),
         Action::Change(action) => home().and_then(|home| block_on(change::run(&home, action, format))),
-        Action::Read(action) => {
-            home().and_then(|home| block_on(read::run(&Client::for_home(&home)?, action, format)))
-        }
+        Action::Read(action) => home().and_then(|home| block_on(read::run(&home, action, format))),
         Action::Diagnose(action) => {
             home().and_then(|home| block_on(diagnose::run(&Client::for_home(&home)?, action, format)))
         }

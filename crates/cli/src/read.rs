@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use console::Term;
-use ebb_api::{Client, LogPosition, RolloutRow, Selection, Status};
+use ebb_api::{Client, ErrorKind, Home, LogPosition, RolloutRow, Selection, Status};
+use ebb_host::databases::{self, Database};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::sleep;
@@ -49,7 +50,27 @@ async fn warn_of_controllers(client: &Client) {
     }
 }
 
-pub async fn run(client: &Client, action: Read, format: Format) -> Result<()> {
+/// Without the orchestrator `status` still fails, but first shows what the clusters themselves say.
+pub async fn run(home: &Home, action: Read, format: Format) -> Result<()> {
+    let status = match &action {
+        Read::Status { name, members, watch: false } => Some((name.clone(), *members)),
+        _ => None,
+    };
+    let result = async { ask(&Client::for_home(home)?, action, format).await }.await;
+    let kind = result.as_ref().err().and_then(|error| Some(error.downcast_ref::<ebb_api::Error>()?.kind));
+    if let Some((name, every_member)) = status.filter(|_| kind == Some(ErrorKind::Unreachable)) {
+        let all = databases::observe(home, name.as_deref()).await;
+        let text = |database: &Database| view::database::text(database, every_member);
+        match &all[..] {
+            _ if all.iter().all(|database| !database.database_up) => {}
+            [one] if name.is_some() => format.print(one, text)?,
+            all => format.print(all, |all| Vec::from_iter(all.iter().map(text)).join("\n"))?,
+        }
+    }
+    result
+}
+
+async fn ask(client: &Client, action: Read, format: Format) -> Result<()> {
     match action {
         Read::Wait { hosts, timeout, .. } if !hosts.is_empty() => format.print(
             &wait::safe_to_stop(client, &hosts, timeout.map(|limit| limit.0)).await?[..],

@@ -288,6 +288,80 @@ fn prometheus_scrapes_only_with_the_viewer_key_and_has_data_for_each_query_of_th
     support::check(load);
 }
 
+/// The text of a host's answer, or its status if that is an error.
+fn scrape_host(ebb: &Ebb, address: &str, token: &str) -> Result<String, String> {
+    use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
+    use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+
+    let (mut roots, address) = (RootCertStore::empty(), address.parse::<std::net::SocketAddr>().unwrap());
+    roots.add(CertificateDer::from_pem_file(ebb.home().join("ca.pem")).unwrap()).unwrap();
+    let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let mut response = String::new();
+    let answered = TcpStream::connect(address).and_then(|socket| {
+        let mut stream =
+            StreamOwned::new(ClientConnection::new(config.into(), address.ip().into()).unwrap(), socket);
+        write!(stream, "GET /metrics HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n")?;
+        stream.read_to_string(&mut response)
+    });
+    let (head, text) =
+        answered.map(|_| response.split_once("\r\n\r\n").unwrap()).map_err(|error| error.to_string())?;
+    if head[9..12] == *"200" { Ok(text.into()) } else { Err(head[9..12].into()) }
+}
+
+#[test]
+fn a_host_serves_its_metrics_only_to_viewers_and_goes_on_without_the_orchestrator_as_status_does() {
+    let ebb = Ebb::with_three_members(4);
+    fs::write(ebb.home().join("ca.pem"), ebb.ok("ca")).unwrap();
+    let address = eventually("the hosts to be listed", || {
+        let hosts: serde_json::Value = serde_json::from_str(&get(&ebb, "/metrics/hosts")).ok()?;
+        (hosts.as_array()?.len() == 3).then(|| support::text(&hosts[0]["targets"][0]).to_owned())
+    });
+    let create = |name: &str, flags: &str| {
+        let file = ebb.home().join(name);
+        fs::write(&file, ebb.ok(&format!("token create {name} {flags}"))).unwrap();
+        ebb_api::Credentials::read(&file).unwrap().token
+    };
+    let others =
+        [create("some", "--role viewer -l tier=gold"), create("joiner", "--role join"), "wrong".into()];
+    let (revoked, key) = (create("ana", "--role viewer"), address_and_key(&ebb).1);
+    let is_denied = |token: &str| scrape_host(&ebb, &address, token) == Err("401".into());
+    eventually("a viewer to be let in", || scrape_host(&ebb, &address, &revoked).ok());
+    assert!(others.iter().all(|token| is_denied(token)));
+    ebb.ok("token revoke ana");
+    eventually("the revocation to count", || is_denied(&revoked).then_some(()));
+
+    let control = get(&ebb, "/metrics/control");
+    assert!(
+        control.contains("ebb_member_up{") && !control.contains("ebb_member_requests_total"),
+        "{control}"
+    );
+    assert!(!control.contains(r#"ebb_gateway_requests_total{cluster="db",host="a-1""#), "{control}");
+
+    ebb.ok("chaos kill orchestrator");
+    ebb.ok("chaos kill a-1/gateway");
+    let metrics = eventually("a new gateway to serve them", || {
+        scrape_host(&ebb, &address, &key).ok().filter(|it| it.contains("ebb_member_round_trip_seconds{"))
+    });
+    assert_eq!(sum(&metrics, "ebb_member_scraped", r#"host="a-1""#), sum(&metrics, "ebb_member_scraped", ""));
+    assert!(
+        metrics.contains("ebb_gateway_requests_total{") && metrics.contains("ebb_member_cpu_seconds_total{")
+    );
+    fs::write(ebb.home().join("metrics"), &metrics).unwrap();
+    succeeds(
+        Command::new("promtool")
+            .args(["check", "metrics"])
+            .stdin(File::open(ebb.home().join("metrics")).unwrap()),
+    );
+    assert!(is_denied(&revoked));
+
+    for line in ["status db", "status"] {
+        eventually("the coordinators' own word", || {
+            let text = ebb.run(line).exited(1, line).stdout;
+            text.contains("all 4 shards have 3 copies in 3 zones; 4 of 4 take writes").then_some(())
+        });
+    }
+}
+
 #[test]
 fn metrics_pass_promtool_and_cover_every_alert() {
     let ebb = shrinking_cluster();

@@ -9,6 +9,7 @@ pub(crate) mod folder;
 pub mod local;
 pub(crate) mod logins;
 pub(crate) mod maintenance;
+mod metrics;
 mod succession;
 
 use std::cell::LazyCell;
@@ -30,6 +31,7 @@ use tracing::{info, warn};
 pub use self::folder::endpoint_folder;
 use self::folder::{Remembered, Served, folder_beside, port_owners, remembered, remembered_file};
 use self::logins::{Logins, held_in};
+use self::metrics::HostMetrics;
 use self::succession::Predecessor;
 use crate::format::FORMAT;
 use crate::memory::Memory;
@@ -111,6 +113,10 @@ struct Front {
     services: BTreeMap<String, Service>,
     meters: watch::Sender<BTreeMap<String, Meter>>,
     saver: Saver<Remembered>,
+    /// The same as `clusters`, for `metrics`.
+    listed: watch::Sender<BTreeMap<String, Served>>,
+    /// `None` for the endpoint.
+    metrics: Option<std::rc::Rc<HostMetrics>>,
     logins: std::rc::Rc<Logins>,
     sealer: Sealer,
     /// Keeps a second one from starting.
@@ -183,6 +189,7 @@ async fn keep_reporting(
     logins: &Logins,
     mut served: watch::Receiver<BTreeMap<String, Meter>>,
     closed: watch::Receiver<BTreeSet<String>>,
+    metrics: Option<&HostMetrics>,
 ) -> ! {
     loop {
         let meters = served.borrow_and_update().clone();
@@ -202,6 +209,7 @@ async fn keep_reporting(
             closed: closed.borrow().clone(),
             certificate_problem,
             process: None,
+            metrics_address: metrics.and_then(|it| it.address.get()),
         };
         for (name, meter) in &meters {
             report.clusters.extend(meter.read().await.map(|metrics| (name.clone(), metrics)));
@@ -273,7 +281,21 @@ impl Front {
                 reports.send_modify(|_| {});
             }
         })?;
+        let listed = watch::Sender::new(clusters.clone());
+        let metrics = host.map(|host| HostMetrics {
+            host: host.name.clone(),
+            zone: host.zone.clone(),
+            folder: folder.clone(),
+            home: home.clone(),
+            ports: ports.clone(),
+            keyring: keyring.clone(),
+            clusters: listed.subscribe(),
+            meters: meters.subscribe(),
+            address: None.into(),
+        });
         let mut front = Self {
+            listed,
+            metrics: metrics.map(Into::into),
             gateway: Gateway::start(role, Limits::of_process(), &folder, keyring)
                 .context("cannot start a thread")?,
             lock,
@@ -307,15 +329,18 @@ impl Front {
         let name = self.host.clone().map_or(GatewayName::Endpoint(self.ports.ip), GatewayName::Host);
         let (meters, logins, home) = (self.meters.subscribe(), self.logins.clone(), self.home.clone());
         let (sealer, host, ip) = (self.sealer.clone(), self.host.clone().unwrap_or_default(), self.ports.ip);
+        let metrics = self.metrics.clone();
         loop {
             let (is_closed, closed) = (self.is_closed, self.closed.subscribe());
+            let serve_metrics = async { metrics.as_ref()?.serve(client).await };
             tokio::select! {
                 never = sealer.keep_reporting(client, (home.clone(), &host, ip), meters.clone(), &logins), if self.host.is_some() => never,
                 () = maintenance::follow_hosts(is_closed, home.clone(), client, meters.clone()), if self.host.is_none() => {}
                 never = self.follow_objects(client) => never,
                 never = logins.end_overlaps(client, meters.clone()) => never,
                 never = logins.keep_certificate(&home) => never,
-                never = keep_reporting(client, name.clone(), &logins, meters.clone(), closed) => never,
+                never = keep_reporting(client, name.clone(), &logins, meters.clone(), closed, metrics.as_deref()) => never,
+                Some(never) = serve_metrics => match never {},
             }
             self.stop().await;
             self.is_closed = !is_closed;
@@ -439,6 +464,7 @@ impl Front {
     }
 
     fn save(&self) {
+        self.listed.send_replace(self.clusters.clone());
         let remembered = Remembered { format: FORMAT, clusters: self.clusters.clone() };
         self.saver.save(remembered_file(&self.folder), Some(remembered));
     }

@@ -5,6 +5,7 @@
 //! which `ebb-install` and `ebb-chaos` need as well.
 
 mod agent;
+pub mod databases;
 pub mod files;
 mod format;
 pub mod gateway;

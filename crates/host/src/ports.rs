@@ -19,7 +19,7 @@ use crate::{files, limits};
 /// After a mass restart every peer and client connects at once.
 const BACKLOG: i32 = 4096;
 /// Members need ports more than gateways need blocks. So a narrow range has none, and a crowded one yields none in so few tries.
-const LEAST_PORTS_FOR_BLOCKS: usize = 1000;
+pub(crate) const LEAST_PORTS_FOR_BLOCKS: usize = 1000;
 const TRIES_FOR_A_BLOCK: usize = 16;
 
 #[derive(Clone, Debug)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ebb_api::{OperatorMetrics, Passes};
+use ebb_api::{OperatorMetrics, Passes, member_name};
 use ebb_protocol::metrics::{GatewayMetrics, Histogram, MemberMetrics, Requests};
 
 use ebb_protocol::metrics::vitals::{ProcessUsage, Reading, Vitals};
@@ -35,7 +35,22 @@ fn passes(sheet: &mut Sheet, passes: &Passes) {
     );
 }
 
-pub fn member(sheet: &mut Sheet, Reading { metrics, vitals }: &Reading) {
+/// A host serves these by peer, since it doesn't know the zones of other hosts' members.
+pub fn links(sheet: &mut Sheet, cluster: &str, reading: &Reading) {
+    for (peer, micros) in reading.vitals.iter().flat_map(|it| &it.round_trip_micros) {
+        sheet.labelled(&[("peer", &member_name(cluster, *peer))], |sheet| {
+            sheet.gauge(
+                "member_round_trip_seconds",
+                "The quickest of the last pings to another member",
+                *micros as f64 / 1e6,
+            )
+        });
+    }
+}
+
+pub fn member(sheet: &mut Sheet, reading: Option<&Reading>) {
+    sheet.gauge("member_scraped", "Whether the member itself answered this scrape", reading.is_some());
+    let Some(Reading { metrics, vitals }) = reading else { return };
     vitals.iter().for_each(|it| self::vitals(sheet, it));
     let MemberMetrics { requests, syncs, copies, backlog_bytes, keys, gateway: _ } = metrics;
     self::requests(sheet, requests);

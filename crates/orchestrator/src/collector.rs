@@ -51,14 +51,24 @@ pub struct Collector {
     descriptors: Semaphore,
     operator: Mutex<Option<(Instant, OperatorMetrics)>>,
     gateways: Mutex<BTreeMap<GatewayName, (Instant, GatewayReport)>>,
+    /// By host. One stays while its gateway is silent, so that Prometheus sees it fail.
+    metrics_addresses: Mutex<BTreeMap<String, std::net::SocketAddr>>,
     started: Instant,
 }
 
 impl Collector {
     pub fn new(feed: Arc<Feed>, keyring: Keyring) -> Self {
         let descriptors = Semaphore::new((open_file_limit() / 8).min(Semaphore::MAX_PERMITS));
-        let (operator, gateways) = Default::default();
-        Collector { feed, keyring, descriptors, operator, gateways, started: Instant::now() }
+        let (operator, gateways, metrics_addresses) = Default::default();
+        Collector {
+            feed,
+            keyring,
+            descriptors,
+            operator,
+            gateways,
+            metrics_addresses,
+            started: Instant::now(),
+        }
     }
 
     pub async fn members(&self, cluster: &str) -> Answers {
@@ -121,7 +131,14 @@ impl Collector {
         }
     }
 
+    pub fn metrics_addresses(&self) -> BTreeMap<String, std::net::SocketAddr> {
+        lock(&self.metrics_addresses).clone()
+    }
+
     pub fn note_gateway(&self, report: GatewayReport) {
+        if let (GatewayName::Host(host), Some(address)) = (&report.from, report.metrics_address) {
+            lock(&self.metrics_addresses).insert(host.clone(), address);
+        }
         lock(&self.gateways).insert(report.from.clone(), (Instant::now(), report));
     }
 

@@ -81,7 +81,7 @@ pub use names::name_members;
 pub use pods::{directory, missing_pods};
 pub use preview::{placement_question, refine_preview};
 pub use renewal::record_renewed;
-pub use status::{status, status_with};
+pub use status::{shard_counts, status, status_with};
 pub use step::{next_step, record_verified, request_note, urgent_policy};
 pub use throttle::{Steering, steer};
 pub use world::data_bytes;

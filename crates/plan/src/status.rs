@@ -132,7 +132,7 @@ fn zone_rows(world: &World, members: &[MemberStatus]) -> Vec<ZoneStatus> {
     zones.into_iter().map(finish).collect()
 }
 
-fn shard_counts(seen: &Observation) -> ShardCounts {
+pub fn shard_counts(seen: &Observation) -> ShardCounts {
     ShardCounts {
         total: seen.shards.total as u32,
         writable: seen.shards.writable as u32,

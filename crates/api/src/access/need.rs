@@ -374,6 +374,7 @@ impl Query {
             Query::LocalGateway(call) => Need::new(Serve, "gateway").on(&call.cluster),
             // An answer's id is random, and only its host was told it.
             Query::WantsProgram(_)
+            | Query::Viewers
             | Query::Destroyed(_)
             | Query::LogAnswer { .. }
             | Query::Findings { .. } => Need::new(AnyHost, "report"),

@@ -109,6 +109,13 @@ impl TokenState {
     }
 }
 
+/// A token or a page's key that may read the metrics of all clusters.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Viewer {
+    pub verifier: Verifier,
+    pub expires: Option<Timestamp>,
+}
+
 /// A valid token.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TokenRow {

@@ -437,6 +437,10 @@ impl Client {
         self.query(Query::Slowlog { cluster: cluster.into(), since }).await
     }
 
+    pub async fn viewers(&self) -> Result<Vec<crate::Viewer>> {
+        self.query(Query::Viewers).await
+    }
+
     pub async fn diagnose(&self, cluster: &str, names_tags: bool) -> Result<crate::Diagnosis> {
         self.query(Query::Diagnose { cluster: cluster.into(), names_tags }).await
     }

@@ -4,6 +4,7 @@ pub mod access;
 pub mod addresses;
 pub mod advice;
 pub mod change;
+pub mod database;
 pub mod diagnosis;
 pub mod history;
 pub mod ledger;

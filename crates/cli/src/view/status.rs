@@ -1,7 +1,7 @@
 //! Status answers four questions, in this order: is my data safe, how do clients fare, how long will this take,
 //! and what is it waiting for?
 
-use ebb_api::{Blocker, Drain, MemberStatus, RolloutRow, Safety, Stage, State, Status};
+use ebb_api::{Blocker, Drain, MemberStatus, RolloutRow, Safety, ShardCounts, Stage, State, Status};
 
 use super::units::{bar, bytes, count, estimate, micros, or_dash, percent, seconds, some_of, time, yes_no};
 use super::{Facts, diagnosis, indent, rollout, table};
@@ -200,13 +200,7 @@ fn data(status: &Status) -> Vec<String> {
         let cause = if status.deleted { "the cluster is stopped" } else { "the coordinators don't answer" };
         return vec![format!("{verdict}: {cause}, so copies can't be counted; the volumes are kept")];
     }
-    let copies = if shards.by_copies[3] == shards.total {
-        format!("all {} have 3 copies in 3 zones", count(shards.total, "shard"))
-    } else {
-        let present = shards.by_copies.iter().enumerate().rev().filter(|(_, shards)| **shards > 0);
-        let parts: Vec<_> = present.map(|(copies, shards)| format!("{shards} with {copies}")).collect();
-        format!("shards by live copies: {}", parts.join(", "))
-    };
+    let copies = copies(shards);
     let margin = match status.survives_zone_losses {
         _ if status.safety == Safety::Unknown => "the members have not confirmed that".into(),
         0 => "cannot afford to lose a zone".into(),
@@ -221,6 +215,15 @@ fn data(status: &Status) -> Vec<String> {
         ));
     }
     lines
+}
+
+pub(super) fn copies(shards: &ShardCounts) -> String {
+    if shards.by_copies[3] == shards.total {
+        return format!("all {} have 3 copies in 3 zones", count(shards.total, "shard"));
+    }
+    let present = shards.by_copies.iter().enumerate().rev().filter(|(_, shards)| **shards > 0);
+    let parts: Vec<_> = present.map(|(copies, shards)| format!("{shards} with {copies}")).collect();
+    format!("shards by live copies: {}", parts.join(", "))
 }
 
 fn blocked(blocker: &Blocker, status: &Status) -> Vec<String> {
@@ -334,7 +337,7 @@ fn member_cells(status: &Status, member: &MemberStatus) -> [String; 9] {
 
 #[cfg(test)]
 mod tests {
-    use ebb_api::{ShardCounts, ZoneStatus};
+    use ebb_api::ZoneStatus;
 
     use super::*;
 

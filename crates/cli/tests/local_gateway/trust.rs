@@ -227,6 +227,7 @@ async fn a_gateway_has_no_other_secret_and_passes_for_nobody_at_any_port() {
         closed: Default::default(),
         certificate_problem: None,
         process: None,
+        metrics_address: None,
     };
     let revoke = ebb_api::Command::Token(ebb_api::TokenCommand::Revoke { name: "other".into() });
     let mut refusals = vec![

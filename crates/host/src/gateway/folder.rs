@@ -30,7 +30,7 @@ pub(super) struct Remembered {
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
-pub(super) struct Served {
+pub(crate) struct Served {
     /// `None` until it first has one.
     pub port: Option<u16>,
     /// `None` until it has looked for them.
@@ -57,7 +57,7 @@ pub(super) fn remembered_file(folder: &Path) -> PathBuf {
     folder.join("served.json")
 }
 
-pub(super) fn remembered(folder: &Path) -> BTreeMap<String, Served> {
+pub(crate) fn remembered(folder: &Path) -> BTreeMap<String, Served> {
     let file = remembered_file(folder);
     let read = files::read_json(&file).ok().filter(|it: &Remembered| it.format == FORMAT);
     let mut clusters = read.map(|it| it.clusters).unwrap_or_default();
@@ -74,7 +74,7 @@ pub(super) fn port_owners(folder: &Path) -> PathBuf {
     folder.join("ports")
 }
 
-pub(super) fn folders_of_hosts(home: &Home) -> impl Iterator<Item = PathBuf> + use<> {
+pub(crate) fn folders_of_hosts(home: &Home) -> impl Iterator<Item = PathBuf> + use<> {
     children(&home.hosts_dir()).map(|host| folder_beside(&HostDir(host).settings()))
 }
 
@@ -82,6 +82,7 @@ pub(super) fn folders_of_hosts(home: &Home) -> impl Iterator<Item = PathBuf> + u
 pub(crate) fn remembered_ports(home: &Home) -> Vec<(u16, PathBuf)> {
     let mut ports = Vec::new();
     for folder in folders_of_hosts(home).chain([endpoint_folder(home)]) {
+        ports.extend(super::metrics::remembered_port(&folder));
         for (cluster, served) in remembered(&folder) {
             let owner = port_owners(&folder).join(&cluster);
             // A power cut may have taken it.

@@ -32,6 +32,7 @@ impl Access<'_> {
             closed: Default::default(),
             certificate_problem: report.certificate_problem,
             process: None,
+            metrics_address: None,
         });
         Ok((LocalGatewayAnswer { permit, now: service.feed.now(), inquiries }, report))
     }

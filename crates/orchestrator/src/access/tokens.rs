@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use ebb_api::{
     Caller, CallerRole, Error, ErrorKind, FIRST_TOKEN, Grant, Objects, Request, Result, Right, RootKey,
-    SHARED_TOKEN, TokenRecord, TokenRow, TokenState, VIEWER_KEY,
+    SHARED_TOKEN, TokenRecord, TokenRow, TokenState, VIEWER_KEY, Viewer,
 };
 use ebb_protocol::users::Verifier;
 use tokio::sync::watch;
@@ -200,6 +200,22 @@ impl Access<'_> {
                 scope: view.objects.scope_of(&it.grant.name),
             })
             .collect()
+    }
+
+    /// For hosts, which keep the list. So it is refused while the store may lack a revocation.
+    pub fn viewers(&self) -> Result<Vec<Viewer>> {
+        if !self.service.currency.is_established() {
+            return Err(Error::refused("the orchestrator doesn't know yet which tokens are valid"));
+        }
+        let (view, now) = (self.service.feed.read(), self.service.feed.now());
+        let may_read = |it: &&TokenRecord| it.grant.has(&Right::Page) && it.grant.selector.is_none();
+        let tokens = self.home_tokens.all(&view.objects).filter(may_read);
+        let valid = tokens.filter(|it| self.home_tokens.state(it, &view.objects, now) == TokenState::Valid);
+        let keys = |it: &TokenRecord| {
+            [&it.verifier, &it.page_verifier]
+                .map(|verifier| Viewer { verifier: verifier.clone(), expires: it.expires })
+        };
+        Ok(valid.flat_map(keys).collect())
     }
 
     /// For `status`, until the token of an earlier release is revoked.

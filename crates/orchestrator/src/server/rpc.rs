@@ -130,6 +130,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         }
         Query::Rollouts => json(app.rollouts()),
         Query::Users { cluster } => json(service.users(&cluster).await?),
+        Query::Viewers => json(app.access().viewers()?),
         Query::Tokens => json(app.access().tokens()),
         Query::Audit { since } => json(app.history(service.audit_rows(since), |it| (&it.cluster, it.at))),
         Query::Upgrade => json(service.advance_upgrade(app.controller.rows()).await?),

@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 
 use super::app::App;
 use super::gate::Routes;
-use super::metrics;
+use super::metrics::{self, Scope};
 use super::replies::failure;
 
 const PAGE: &str = concat!(
@@ -43,11 +43,14 @@ pub fn routes() -> Routes {
         (header::CACHE_CONTROL, "no-store"),
     ];
     let page = |_: &str| Need::new(Right::Page, "ui").filtered();
+    let metrics = |_: &str| Need::new(Right::Page, "metrics");
     Routes::default()
         .route("/", page, get((headers, Html(PAGE))))
         .route("/ui/v1/fleet", page, get(fleet))
         .route("/ui/v1/clusters/{name}", |name| Need::new(Right::Page, "ui").on(name), get(cluster))
-        .route("/metrics", |_| Need::new(Right::Page, "metrics"), get(scrape))
+        .route("/metrics", metrics, get(|app| scrape(app, Scope::All)))
+        .route("/metrics/control", metrics, get(|app| scrape(app, Scope::Control)))
+        .route("/metrics/hosts", metrics, get(hosts))
 }
 
 /// A person may have followed a link with an old key, and a browser would show them raw JSON.
@@ -113,7 +116,21 @@ async fn cluster(Extension(App { service, .. }): Extension<App>, Path(name): Pat
     .into_response()
 }
 
-async fn scrape(Extension(app): Extension<App>) -> Response {
-    let text = metrics::scrape(&app.service, &app.controller.standing().rows).await;
+/// For Prometheus's discovery by HTTP, which keeps its last list when it gets an error.
+async fn hosts(Extension(App { service, .. }): Extension<App>) -> Response {
+    if service.collector.is_new() {
+        return (StatusCode::SERVICE_UNAVAILABLE, "not all hosts have reported yet\n").into_response();
+    }
+    let (addresses, hosts) = (service.collector.metrics_addresses(), &service.feed.read().objects.hosts);
+    // A retired host that is silent has been switched off.
+    let is_in_use =
+        |name: &String| hosts.get(name).is_some_and(|it| !it.forgotten && (it.ready || !it.retiring));
+    let target = |(name, address)| json!({"targets": [address], "labels": {"instance": name}});
+    Json(Vec::from_iter(addresses.into_iter().filter(|(name, _)| is_in_use(name)).map(target)))
+        .into_response()
+}
+
+async fn scrape(Extension(app): Extension<App>, scope: Scope) -> Response {
+    let text = metrics::scrape(&app.service, &app.controller.standing().rows, scope).await;
     ([(header::CONTENT_TYPE, ebb_monitor::CONTENT_TYPE)], text).into_response()
 }

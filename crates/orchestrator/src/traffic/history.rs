@@ -291,6 +291,7 @@ mod tests {
             closed: [].into(),
             certificate_problem: None,
             process: None,
+            metrics_address: None,
         }
     }
 

@@ -14,7 +14,14 @@ use serde_json::json;
 
 use crate::{collector::Answers, lookup::is_attended, service::Service, traffic::History};
 
-pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String {
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scope {
+    All,
+    /// Without what hosts serve themselves, so that those who scrape both count nothing twice.
+    Control,
+}
+
+pub async fn scrape(service: &Service, controllers: &[ControllerRow], scope: Scope) -> String {
     let names: Vec<_> = service.feed.read().objects.clusters.keys().cloned().collect();
     let ask = async |name: String| tokio::join!(service.status(&name), service.collector.members(&name));
     let (fleet, hosts) = tokio::join!(join_all(names.into_iter().map(ask)), service.hosts());
@@ -37,7 +44,9 @@ pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String 
     if let Some((age, metrics)) = service.collector.operator() {
         families::operator(&mut sheet, age, &metrics);
     }
-    for (name, usage) in service.collector.gateway_processes() {
+    let is_served = |gateway: &GatewayName| scope == Scope::All || !matches!(gateway, GatewayName::Host(_));
+    for (name, usage) in service.collector.gateway_processes().into_iter().filter(|(name, _)| is_served(name))
+    {
         of_gateway(&mut sheet, &service.feed.read().objects, &name, |sheet| {
             families::gateway_process(sheet, &usage)
         });
@@ -52,9 +61,12 @@ pub async fn scrape(service: &Service, controllers: &[ControllerRow]) -> String 
             if status.database_up {
                 database(sheet, &status);
             }
-            status.members.iter().for_each(|one| member(sheet, objects, one, status.database_up, &answers));
+            status
+                .members
+                .iter()
+                .for_each(|one| member(sheet, objects, one, status.database_up, &answers, scope));
             gateways_up(sheet, objects, &status, &answers);
-            gateways(sheet, objects, &status.name, service);
+            gateways(sheet, objects, &status.name, service, is_served);
             traffic(sheet, &status, &service.history);
             round_trips(sheet, objects, &status.name, &answers);
         });
@@ -241,13 +253,20 @@ fn gateways_up(sheet: &mut Sheet, objects: &Objects, status: &Status, answers: &
     }
 }
 
-fn gateways(sheet: &mut Sheet, objects: &Objects, cluster: &str, service: &Service) {
+fn gateways(
+    sheet: &mut Sheet,
+    objects: &Objects,
+    cluster: &str,
+    service: &Service,
+    is_served: impl Fn(&GatewayName) -> bool,
+) {
     let endpoint = objects.clusters.get(cluster).and_then(|cluster| cluster.endpoint);
     if let Some(is_up) = endpoint.and_then(|address| service.collector.endpoint_is_up(address)) {
         sheet.gauge("endpoint_up", "Whether the process behind `ebb endpoint` is reporting", is_up);
     }
     let times = service.history.times_by_gateway(cluster);
-    for (name, metrics) in service.collector.gateways(cluster) {
+    for (name, metrics) in service.collector.gateways(cluster).into_iter().filter(|(name, _)| is_served(name))
+    {
         of_gateway(sheet, objects, &name, |sheet| families::gateway(sheet, &metrics, times.get(&name)));
     }
 }
@@ -308,14 +327,20 @@ fn round_trips(sheet: &mut Sheet, objects: &Objects, cluster: &str, answers: &An
     }
 }
 
-fn member(sheet: &mut Sheet, objects: &Objects, member: &MemberStatus, is_known: bool, answers: &Answers) {
+fn member(
+    sheet: &mut Sheet,
+    objects: &Objects,
+    member: &MemberStatus,
+    is_known: bool,
+    answers: &Answers,
+    scope: Scope,
+) {
     let restarts = objects.pods.get(&member.name).map_or(0, |pod| pod.status.restarts);
     let answer = objects.volumes.get(&member.name).and_then(|volume| answers.get(&volume.member));
     sheet.labelled(&[("member", &member.name), ("host", &member.host), ("zone", &member.zone)], |sheet| {
         sheet.gauge("member_restarts", "Times that its present pod was restarted after an exit", restarts);
-        sheet.gauge("member_scraped", "Whether the member itself answered this scrape", answer.is_some());
-        if let Some(answer) = answer {
-            families::member(sheet, &answer.value);
+        if scope == Scope::All {
+            families::member(sheet, answer.map(|it| &it.value));
         }
         if !is_known {
             return;
