@@ -11,6 +11,7 @@ use std::{
 };
 
 use support::{Ebb, Outcome, Tool, eventually, number};
+use tokio_rustls::rustls::{ClientConnection, StreamOwned};
 
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
 
@@ -256,7 +257,11 @@ fn prometheus_scrapes_only_with_the_viewer_key_and_has_data_for_each_query_of_th
     let tls = "scheme: https, tls_config: {ca_file: ca.pem, server_name: orchestrator.ebb}";
     let jobs = [format!("plain, {key}"), format!("tls, {key}, {tls}"), "keyless".into()]
         .map(|job| format!("{{job_name: {job}, static_configs: [targets: ['{target}']]}}"));
-    let config = format!("global: {{scrape_interval: 2s}}\nscrape_configs: [{}]", jobs.join(", "));
+    let discovery =
+        format!("http_sd_configs: [{{url: 'http://{target}/metrics/hosts', refresh_interval: 2s, {key}}}]");
+    let hosts =
+        format!("{{job_name: hosts, {key}, scheme: https, tls_config: {{ca_file: ca.pem}}, {discovery}}}");
+    let config = format!("global: {{scrape_interval: 2s}}\nscrape_configs: [{}, {hosts}]", jobs.join(", "));
     fs::write(folder.join("prometheus.yml"), config).unwrap();
 
     let address = ebb_loopback::address().to_string();
@@ -277,6 +282,7 @@ fn prometheus_scrapes_only_with_the_viewer_key_and_has_data_for_each_query_of_th
     assert!(!panels.is_empty());
     let checks = [
         r#"up{job="keyless"} == 0"#,
+        r#"sum(ebb_member_scraped{job="hosts"}) == 3"#,
         r#"ebb_operator_passes_total{job="tls", result="converged"} > 0"#,
         r#"histogram_quantile(0.99, sum by (le) (rate(ebb_member_request_duration_seconds_bucket{job="plain"}[1m]))) > 0"#,
     ];
@@ -290,12 +296,8 @@ fn prometheus_scrapes_only_with_the_viewer_key_and_has_data_for_each_query_of_th
 
 /// The text of a host's answer, or its status if that is an error.
 fn scrape_host(ebb: &Ebb, address: &str, token: &str) -> Result<String, String> {
-    use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
-    use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
-
-    let (mut roots, address) = (RootCertStore::empty(), address.parse::<std::net::SocketAddr>().unwrap());
-    roots.add(CertificateDer::from_pem_file(ebb.home().join("ca.pem")).unwrap()).unwrap();
-    let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let address: std::net::SocketAddr = address.parse().unwrap();
+    let config = ebb_tls::config_for_api(&fs::read_to_string(ebb.home().join("ca.pem")).unwrap()).unwrap();
     let mut response = String::new();
     let answered = TcpStream::connect(address).and_then(|socket| {
         let mut stream =
