@@ -51,5 +51,39 @@ The machine was busy, so this would show a cost of 5% and not one of 1%.
 
 ## The cost of a scrape
 
-A member has about 80 series. On a busy 32-core machine, a scrape of 1,000 idle members took 0.5 to 0.8 s and was 8 MB. Scraped every 5 s,
+A member then had about 80 series. On a busy 32-core machine, a scrape of 1,000 idle members took 0.5 to 0.8 s and was 8 MB. Scraped every 5 s,
 each used 0.1% of a core, as it did unscraped.
+
+## Too many series
+
+Each gateway had a histogram of 19 series for each command and cluster. With 16 commands at every gateway that made over 400 series
+for each member, against the manual's 80 (`regressions/outage/series_outnumber_the_manuals.py`).
+
+| Change | Series for each member |
+| --- | --- |
+| Each command's histogram summed over the gateways, one of 8 buckets for each gateway and each of a member's three, and the new metrics | 120 |
+| 7 buckets in those | 115 |
+
+Of the 115, 20 are the commands', which grow with the clusters and not with the members. A sum of the gateways' counts would fall when one
+restarts, and Prometheus would take that for a reset of them all. So the orchestrator adds up each gateway's growth instead.
+
+## Metrics without the orchestrator
+
+With a lone orchestrator down there were no metrics, just when they were wanted.
+
+| Who serves a host's metrics | Verdict |
+| --- | --- |
+| The agent | It lacks clients' latency, which only the gateway has |
+| The gateway, on a cluster's own port | No new port, but a target for each host and cluster, and HTTP in the clients' path |
+| **The gateway, on one more port** | It already keeps each cluster's addresses and key through restarts. Its control thread serves, so no event loop does |
+
+The port isn't passed on in an upgrade. The successor binds it once the predecessor has gone, which costs a scrape at most and needed no change to that hand-over.
+
+A host must judge tokens alone. The keepers' records wouldn't do, since other hosts lack them, and only a control machine can check their
+signatures. A long poll for each host would have had the orchestrator check every token's signature at each change of the store. So a host
+asks for the valid tokens' hashes when it is scraped, at most once a second, and every 30 s otherwise. It saves the answer. A store that may
+be old gives none.
+
+`ebb status` doesn't use that port. A person's token may be an admin's, and a host that saw it could give orders. The command asks the
+coordinators itself, with the key that this machine's gateway remembers. It still exits 1, since scripts take that for the orchestrator's absence, and
+coordinators can't say whether a spec is met.
