@@ -253,7 +253,7 @@ fn prometheus_scrapes_only_with_the_viewer_key_and_has_data_for_each_query_of_th
     let (target, folder) = (address_and_key(&ebb).0, ebb.home());
     let token = fs::read_to_string(folder.join("token")).unwrap();
     fs::write(folder.join("ca.pem"), token.split_once('\n').unwrap().1).unwrap();
-    let key = "authorization: {credentials_file: viewer-key}";
+    let key = "authorization: {type: Bearer, credentials_file: viewer-key}";
     let tls = "scheme: https, tls_config: {ca_file: ca.pem, server_name: orchestrator.ebb}";
     let jobs = [format!("plain, {key}"), format!("tls, {key}, {tls}"), "keyless".into()]
         .map(|job| format!("{{job_name: {job}, static_configs: [targets: ['{target}']]}}"));

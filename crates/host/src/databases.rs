@@ -11,14 +11,19 @@ use ebb_net::admin::AdminClient;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Observation};
 use ebb_protocol::launch::Directory;
 use ebb_tls::Keyring;
-use futures::future::join_all;
+use futures::future::{join_all, ready};
+use futures::{StreamExt, stream};
 use serde::Serialize;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::gateway::endpoint_folder;
 use crate::gateway::folder::{Served, folders_of_hosts, remembered};
 
 /// The leader waits up to 1.3 s for its members to confirm what they hold.
 const PATIENCE: Duration = Duration::from_millis(2500);
+const DIAL_PATIENCE: Duration = Duration::from_millis(200);
+const DIALS_AT_ONCE: usize = 8;
 
 /// The coordinators know nothing of specs, changes or gateways, so this has counts and no verdict.
 #[derive(Serialize)]
@@ -98,6 +103,14 @@ pub async fn observe(home: &Home, only: Option<&str>) -> Vec<Database> {
 }
 
 async fn ask(Served { access, members, .. }: Served, keyring: &Keyring) -> Option<Observation> {
+    // A search for the leader would use up all its time on an installation that is stopped.
+    let may_listen =
+        async |address| !matches!(timeout(DIAL_PATIENCE, TcpStream::connect(address)).await, Ok(Err(_)));
+    let dials =
+        stream::iter(members.addresses.values().copied()).map(may_listen).buffer_unordered(DIALS_AT_ONCE);
+    if !dials.any(ready).await {
+        return None;
+    }
     let directory = Directory { members: members.addresses, ..Directory::default() };
     let mut coordinators = AdminClient::new(access.cluster, &access.peer_key, keyring, directory);
     coordinators.set_timeout(PATIENCE);
