@@ -14,3 +14,7 @@ Once a request is given up, the later writes that aren't in doubt are too, and w
 **Cost.** A refused pipeline takes 750 ms longer. One shard's outage refuses the rest of a long pipeline for that node's other shards too.
 
 **Tests.** `a_pipeline_that_outgrows_the_backlog_...`, `no_write_runs_behind_one_of_its_pipeline_...`, `the_last_refusal_is_withheld_...`, and `regressions/wrong/refused_pipeline_resumes.py`.
+
+**A second cause.** At a load of over 120, the script once had 50 commands run amid refusals. Its sender may simply have been held up, and we didn't reproduce that run. But reading the rule showed a hole.
+A gateway that had stood still dated the silence from when the bytes arrived. A sender that was blocked by the full socket is silent for just that long, so the refusing ended before its next bytes could come.
+The silence now begins no earlier than the last read that filled its buffer. The test is `a_refused_pipeline_stays_refused_if_its_sender_was_only_blocked_by_the_gateway`.

@@ -108,7 +108,7 @@ pub struct Connection<S> {
     gathering: Option<Box<Gathering>>,
     greeting: Greeting,
     last_read: Time,
-    /// Of the bytes that were read then.
+    /// Of the bytes that were read then. After a full read it is no earlier than that read, which may have unblocked the sender.
     last_arrival: Time,
     /// Of a reply. A notice doesn't count, so no wait grows longer for a client that ignores it.
     last_written: Time,

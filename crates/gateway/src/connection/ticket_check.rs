@@ -118,6 +118,11 @@ impl<S> Connection<S> {
                 Gate::Open
             }
             Admission::Wait => Gate::Wait,
+            // It may begin a pipeline whose end goes to the next gateway, where no ticket awaits its resend.
+            Admission::Repeat if self.departure.as_ref().is_some_and(|it| it.has_another_map()) => {
+                backend.metrics().cluster_down += 1;
+                Gate::SendAway(Bytes::from_static(OVERTAKEN))
+            }
             Admission::Repeat => {
                 self.note_end_of_loan(backend, now);
                 Gate::SendAway(self.redirect_to_itself(request, backend))

@@ -41,10 +41,12 @@ impl<S: Socket> Connection<S> {
                 }
                 self.gathering.iter_mut().for_each(|gathering| gathering.feed(&scratch[..count], now));
                 self.input.push(&scratch[..count]);
-                (self.needs_bytes, self.last_read, self.last_arrival) = (false, now, now.saturating_sub(age));
+                let arrival = now.saturating_sub(age);
+                (self.needs_bytes, self.last_read) = (false, now);
+                self.last_arrival = self.last_arrival.max(if count == scratch.len() { now } else { arrival });
                 self.is_readable = count == scratch.len() || self.has_hung_up;
                 if age > PAUSE {
-                    self.hold.note(self.last_arrival);
+                    self.hold.note(arrival);
                     self.end_long_hold(now);
                 }
             }

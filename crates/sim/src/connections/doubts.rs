@@ -90,12 +90,16 @@ impl Pair {
         self.ask(line, requests).pop().unwrap()
     }
 
-    /// The old gateway redirects a `WATCH`, and is then the client's own again.
-    fn redirect_watch(&mut self) -> Line {
+    fn seal_old(&mut self) {
         self.gateways.iter().for_each(|gateway| gateway.hear_of(NEW, self.now));
         self.gateways[OLD].moves.borrow_mut().set_handing_over(true, self.now);
         self.hand_over = Some(HandOver::new(Purpose::Seal, 1, address(OLD), self.now));
         self.wait(6000);
+    }
+
+    /// The old gateway redirects a `WATCH`, and is then the client's own again.
+    fn redirect_watch(&mut self) -> Line {
+        self.seal_old();
         let mut line = self.open(OLD, "node-redis");
         self.wait(200);
         let reply = self.last_reply(&mut line, &[WATCH]);
@@ -154,6 +158,42 @@ fn a_resent_pipeline_runs_once_however_cleanly_it_was_paced() {
         pair.ask(&mut second, &vec![WRITE; 40 * parts as usize]);
         assert_eq!(pair.store, before, "{library}");
     }
+}
+
+#[test]
+fn a_refused_pipeline_stays_refused_if_its_sender_was_only_blocked_by_the_gateway() {
+    let mut pair = Pair::new();
+    let mut line = pair.open(OLD, "redis-py");
+    pair.frozen = Some(OLD);
+    line.send(&[(WRITE, None); 1000], pair.now);
+    pair.wait(4000);
+    pair.frozen = None;
+    // Its window opens, and the rest takes a round trip to come.
+    pair.wait(50);
+    let replies = pair.ask(&mut line, &[WRITE; 10]);
+    assert!(replies.len() == 1010 && replies.iter().all(|it| is_not_run(it)) && pair.store.is_empty());
+}
+
+#[test]
+fn a_ticket_of_the_last_move_sends_no_request_round_again_in_the_next() {
+    let mut pair = Pair::new();
+    let [mut early, mut late] = [(); 2].map(|()| pair.open(NEW, "redis-py"));
+    pair.seal_old();
+    let mut line = pair.open(OLD, "redis-py");
+    pair.wait(200);
+    assert!(pair.last_reply(&mut line, &[WRITE]).starts_with("-MOVED"));
+    let mut resend = pair.open(NEW, "redis-py");
+    assert_eq!(pair.last_reply(&mut resend, &[WRITE]), ":1\r\n");
+    pair.wait(10_000);
+    assert!(pair.last_reply(&mut early, &[WRITE]).starts_with("-ASK"));
+
+    let mut back = HandOver::new(Purpose::Spread, 2, address(NEW), pair.now);
+    let mut census = pair.gateways[NEW].census(&back.plan(), pair.now);
+    census.clients.values_mut().for_each(|it| it.next_map.gateway = Some(address(OLD)));
+    back.advance(census, pair.now);
+    pair.gateways[NEW].census(&back.plan(), pair.now);
+    let reply = pair.last_reply(&mut late, &[WRITE]);
+    assert!(is_not_run(&reply), "{reply}");
 }
 
 #[test]
