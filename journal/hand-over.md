@@ -102,8 +102,11 @@ After a seal and a power cut, an idle client's next call took 0.1 s or less with
 The orchestrator orders and lifts seals, so that one clock decides. Each has an id, or a late report would vouch for the next. A gateway opens only if the store shows that it knows of the seal, so a lost store lifts none.
 A host has restarted if its agent starts and finds no gateway. The kernel's boot id would miss containers and `ebb up`, and a process id can repeat.
 
-A retired host that is out of touch, or can't write its seal, is never `safeToStop`. It holds up `converged` for 8 s at most, or the retirement of a dead machine would never end. So a gateway that is cut off from the orchestrator alone
-can still start writes in a cluster that has converged, and `status` warns of it.
+A retired host that is out of touch, or can't write its seal, is never `safeToStop`. It holds up `converged` for 8 s at most, or the retirement of a dead machine would never end. So a gateway that was cut off from the orchestrator alone
+could still start writes in a cluster that had converged.
+
+The orchestrator can't tell such a host from a dead one, but the coordinators can, while its member is up. So that member now stays drained, and isn't removed, until the seal is known or the member goes down.
+Having members refuse the gateway would have stranded its clients, and telling it through the map needs a new message. A host with no member leaves no such evidence, and `status` only warns of it.
 
 ## Cost
 

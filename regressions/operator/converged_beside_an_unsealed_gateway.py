@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Once a cluster has converged, no write starts at a retired host's gateway (docs/clients.md).
 
 The host is cut off from the orchestrator alone, so it hears of no seal. Needs nft. With `--control` it isn't.

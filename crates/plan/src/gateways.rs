@@ -1,12 +1,14 @@
 //! What a cluster's status says of the gateways that serve it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ebb_api::Host;
 use ebb_api::words::list;
+use ebb_api::{Host, Stage};
+use ebb_protocol::MemberId;
 
 use crate::wait::Wait;
-use crate::world::World;
+use crate::world::{World, ids};
 
 /// A gateway that began a seal, and has not finished after this long, may have lost its disk or its host.
 const LONGEST_SEAL: Duration = Duration::from_secs(8);
@@ -16,6 +18,25 @@ const LONGEST_SEAL: Duration = Duration::from_secs(8);
 pub fn unsealed(world: &World) -> Option<Wait> {
     let hosts = hosts_where(world, |host| is_unsealed(host) && may_yet_seal(world, host))?;
     Some(Wait::on(format!("the gateways of {} to hand their clients over", list(hosts))))
+}
+
+/// A leaver that is up shows that its retired host is only cut off, and that its gateway may still take writes. Once the
+/// leaver had gone, that host would pass for dead.
+pub fn held_leavers(world: &World) -> BTreeSet<MemberId> {
+    let is_cut_off = |host: &Host| {
+        is_unsealed(host) && !host.ready && host.gateway.clients_of(world.cluster.name()).is_some()
+    };
+    ids(world
+        .members()
+        .filter(|it| it.stage == Some(Stage::Drained) && it.is_up() && it.host.is_some_and(is_cut_off)))
+}
+
+pub fn held_removals(world: &World) -> Option<Wait> {
+    Wait::about(world, held_leavers(world), |names| {
+        format!(
+            "the removal of {names} waits for a seal: its host runs, but is out of touch; reconnect it or switch it off"
+        )
+    })
 }
 
 pub fn warnings(world: &World) -> impl Iterator<Item = String> {

@@ -136,6 +136,7 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     let plan = Membership::plan(world);
     let paused = world.cluster.requests.paused;
     let mut held = &crate::disks::held_leavers(world, &plan) | &crate::maintenance::held_leavers(world);
+    held.extend(crate::gateways::held_leavers(world));
     held.extend(limits::hold(world).into_iter().flat_map(|hold| hold.members));
     let needed = crate::recall::needed_leavers(world);
     let next = |member: &Member| {

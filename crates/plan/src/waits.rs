@@ -120,6 +120,7 @@ fn removals(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wait> {
         Wait::about(world, at(&[Stage::Excluded]), |names| format!("{names} to drain ({left} left)")),
         disks::held_removals(world, plan)
             .or_else(|| crate::maintenance::held_removals(world))
+            .or_else(|| crate::gateways::held_removals(world))
             .or_else(|| crate::limits::hold(world)?.wait(world))
             .or_else(|| proof.map(|wait| blockers::unprovable(world, wait))),
         Wait::about(world, late.iter().map(|gone| gone.member).collect(), |names| {

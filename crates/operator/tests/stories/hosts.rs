@@ -236,3 +236,18 @@ fn no_maintenance_leaves_too_little_of_the_cluster_to_grant_leases() {
     let refusal = model.refused(Command::Maintenance { hosts, duration: Duration::from_secs(60), run: None });
     assert!(refusal.contains("half of it or more"), "{refusal}");
 }
+
+#[test]
+fn a_retired_host_that_is_only_cut_off_holds_its_removal_until_it_is_off() {
+    let mut model = Model::cluster("members: 10");
+    let leaver = *(&model.members() - &model.voters()).first().unwrap();
+    let host = model.host_of(leaver);
+    model.report_open_gateway(&host);
+    (model.dark, model.running_in_the_dark) = ([host.clone()].into(), [host.clone()].into());
+    model.run_for(10);
+    model.ask(retire(&[host], false));
+    model.run_for(300);
+    assert!(model.reached(Stage::Drained).contains(&leaver) && model.reached(Stage::Verified).is_empty());
+    model.running_in_the_dark.clear();
+    model.converge();
+}

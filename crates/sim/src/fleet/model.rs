@@ -30,6 +30,8 @@ pub struct Model {
     pub frozen: BTreeSet<MemberId>,
     /// Hosts whose agents and pods are off.
     pub dark: BTreeSet<String>,
+    /// Those of them whose pods run on, since only their agents are cut off.
+    pub running_in_the_dark: BTreeSet<String>,
     /// What a member runs with instead of its pod's config, until the pod is replaced.
     pub drifted: BTreeMap<Uid, MemberConfig>,
     /// Hosts that lack the memory for any config.
@@ -112,6 +114,7 @@ impl Model {
             has_looked_at_rollouts: false,
             frozen: BTreeSet::new(),
             dark: BTreeSet::new(),
+            running_in_the_dark: BTreeSet::new(),
             drifted: BTreeMap::new(),
             cramped: BTreeSet::new(),
             measured: Measured::default(),
@@ -242,6 +245,12 @@ impl Model {
     }
 
     /// As if its agent had never got round to making it.
+    pub fn report_open_gateway(&mut self, host: &str) {
+        let status = GatewayStatus { clients: [(NAME.into(), 1)].into(), ..Default::default() };
+        let ip = self.core.objects().hosts[host].ip;
+        self.handle(Request::GatewayStatus { host: host.into(), ip, status }).unwrap();
+    }
+
     pub fn lose_folder(&mut self, member: MemberId) {
         self.folders.retain(|_, label| label.volume.member != member);
     }
@@ -376,7 +385,8 @@ impl Model {
 
     pub(super) fn processes_of(&self, name: &str) -> BTreeMap<MemberId, MemberConfig> {
         let heard = |(id, pod): &(MemberId, &Pod)| {
-            pod.status.pid.is_some() && !self.frozen.contains(id) && !self.dark.contains(&pod.host)
+            let is_on = !self.dark.contains(&pod.host) || self.running_in_the_dark.contains(&pod.host);
+            pod.status.pid.is_some() && !self.frozen.contains(id) && is_on
         };
         let config =
             |pod: &Pod| self.drifted.get(&pod.metadata.uid).copied().unwrap_or(pod.config().unwrap().into());
