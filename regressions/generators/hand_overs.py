@@ -14,6 +14,8 @@ The cause `overload` is run only if CAUSES names it, and no other: a busier addr
 A round in which it doesn't, as when the two loads differ too much, fails the run.
 LINK, such as "delay 1ms rate 100mbit", slows every link. RATE, such as "30mbit", does so in a kernel without netem.
 With TLS=1 the clients use rediss://.
+With LOCAL=1 each library with its defaults also runs as KIND/local, through an `ebb gateway` that upgrades itself in each round.
+No hand-over moves those, so they are counted apart.
 """
 
 import contextlib
@@ -26,6 +28,7 @@ from stock_clients import PROGRAMS, VARIANTS
 KINDS = PROGRAMS | VARIANTS
 SEED, ROUNDS, COPIES = (int(os.environ.get(*pair)) for pair in [("SEED", 1), ("ROUNDS", 5), ("COPIES", 1)])
 CLIENTS = os.environ.get("CLIENTS", ",".join(KINDS)).split(",")
+LOCAL = [f"{kind}/local" for kind in CLIENTS if kind in PROGRAMS and "LOCAL" in os.environ]
 WAYS = os.environ.get("WAYS", "lone,lone,lone,pipeline,pipeline,transaction,scan,stream,burst,once,mixed")
 CAUSES = os.environ.get("CAUSES", "maintenance,reboot,retirement,rebalance").split(",")
 STATES = os.environ.get("STATES", "busy,idle").split(",")
@@ -43,6 +46,18 @@ def listen(kind, name, child):
             lab.say(f"{name} {json.dumps(report | {'calls': None})[:400]}")
         if not report.get("error") or report["worker"].startswith("stream"):
             heard[name, report["worker"]] = time.monotonic()
+
+
+def start_local_gateway():
+    """Returns its URL and its process."""
+    made = lab.json("token", "create", "app", "--role", "gateway", "--cluster", "db", "--user", "default")
+    (token := lab.root / "app.token").write_text(made["tokenFile"])
+    words = "gateway", "db", "--connect", lab.json("get", "controllers")[0]["address"], "--token-file", token
+    command = ["setpriv", "--pdeathsig=KILL", EBB, "--home", lab.root / "application", *words]
+    gateway = subprocess.Popen(command, stderr=subprocess.PIPE)
+    assert b"serving" in (line := gateway.stderr.readline()), line
+    threading.Thread(target=gateway.stderr.read, daemon=True).start()
+    return f"redis://:{urllib.parse.urlparse(lab.url).password}@127.0.0.1:6379", gateway
 
 
 def busiest_host():
@@ -71,7 +86,9 @@ def moving(cause, state):
 
 def judge():
     wrong, reader = collections.defaultdict(set), Client(lab.url)
-    counted = {what: {kind: set() for kind in CLIENTS} for what in ("failed write", "failed scan", "repeated key")}
+    counted = {
+        what: {kind: set() for kind in CLIENTS + LOCAL} for what in ("failed write", "failed scan", "repeated key")
+    }
     for mishap in mishaps.copy():
         calls, move = mishap["calls"], (mishap["name"], mishap["hand_over"])
         values = reader.insist([("GET", key) for key in calls], time.monotonic() + 10)
@@ -94,14 +111,15 @@ def judge():
         for is_scan in (True, False)
     )
     lab.figure = (
-        f"of {count * len(CLIENTS)} moves of a client, {len(writes)} doubled or reordered a write, {len(scans)} had a wrong scan, "
+        f"of {count * len(CLIENTS)} moves of a client, and {count * len(LOCAL)} times that one was at a local gateway, "
+        f"{len(writes)} doubled or reordered a write, {len(scans)} had a wrong scan, "
         f"and {sum(map(len, counted['failed write'].values()))} a failed write"
     )
     lab.expect(not wrong, "each write counts once and in its order, and each scan is whole")
 
 
 with Lab() as lab, contextlib.ExitStack() as ending:
-    signal.alarm(60 + 60 * ROUNDS)
+    signal.alarm(150 + 60 * ROUNDS)
     choices, rest = random.Random(SEED), lab.root / "rest"
     lab.ebb("up", "--hosts", "a=2,b=2,c=2,d=2")
     lab.create(members=4, coordinators=3)
@@ -121,18 +139,24 @@ with Lab() as lab, contextlib.ExitStack() as ending:
     url = lab.json("endpoint", "db", *["--tls"] * ("TLS" in os.environ))["url"]
     (authority := lab.root / "ca.pem").write_text(lab.ebb("ca").stdout)
     os.environ |= {"SSL_CERT_FILE": str(authority), "NODE_EXTRA_CA_CERTS": str(authority), "REST": str(rest)}
-    for kind in CLIENTS:
+    local_url, local_gateway = start_local_gateway() if LOCAL else (None, None)
+    for kind in CLIENTS + LOCAL:
+        program = [*KINDS[kind.removesuffix("/local")], local_url if kind in LOCAL else url]
         for name in (f"{kind}.{copy}" for copy in range(COPIES)):
-            words = [*KINDS[kind], url, name, WAYS, str(choices.randrange(1, 1 << 30)), str(SCANNED)]
+            words = [*program, name, WAYS, str(choices.randrange(1, 1 << 30)), str(SCANNED)]
             lab.children.append(subprocess.Popen(words, stdout=subprocess.PIPE, text=True))
             threading.Thread(target=listen, args=(kind, name, lab.children[-1]), daemon=True).start()
     lab.expect(lab.until(lambda: len({name for name, _ in list(heard)}) == len(lab.children), 30), "all have begun")
+    lab.children += filter(None, [local_gateway])
     time.sleep(2)
     ending.callback(judge)
     rounds = list(itertools.product(CAUSES, STATES))
     choices.shuffle(rounds)
     for cause, state in itertools.islice(itertools.cycle(rounds), ROUNDS):
         time.sleep(choices.random())
+        if local_gateway:
+            assert local_gateway.poll() is None
+            local_gateway.send_signal(signal.SIGUSR2)
         if cause == "overload":
             # A rebalance waits this long after the last move.
             time.sleep(21)
@@ -153,7 +177,10 @@ with Lab() as lab, contextlib.ExitStack() as ending:
         is_switched_off = cause in ("reboot", "retirement")
         # A rebalance moves only the clients that something else has displaced.
         with moving("maintenance", "busy") if cause == "rebalance" else moving(cause, state):
-            lab.ebb(*leave)
+            # On a busy machine a member may be sidelined, and the cluster then can't spare another zone.
+            assert lab.until(lambda words=leave: lab.ebb(*words, check=False).returncode == 0, 90, 1), (
+                "it may not leave"
+            )
             lab.ebb("wait", "--hosts", host, "--timeout", "40s")
             if is_switched_off:
                 lab.ebb("chaos", "down", host)
