@@ -17,7 +17,7 @@ The last condition of the first row keeps a deletion of every pod from moving an
 ## A blocked port
 
 A member vouches for its gateway from the same host, and so can't see a firewall. Probing all 15 gateways all the time would cost an idle cluster 240 connections a round. So a node tries only the gateway that it has just named to a client,
-and leaves it out once it has been unable to connect for 2 s. It waits for no reply, since a full or busy gateway must keep its clients. A firewall that stops only clients, and no host, is still invisible.
+and leaves it out once it has been unable to connect for 2 s. It waits for no reply, since a full or busy gateway must keep its clients. A firewall that stops only clients [shows in another way](placing-clients.md#a-firewall-that-stops-only-clients).
 
 ## The seal behind a stuck write
 

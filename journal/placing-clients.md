@@ -68,6 +68,13 @@ clients' host's member, the second oldest of all, and kept a newer one of its zo
 The table places clients by seniority, and the [choice of leavers](replica-sets.md) went by the cut, where clients were worth 0.6 of a member's data. In a small cluster another cut often saves more than that.
 A senior's clients are now worth 3.6. A member that leaves in another's place can save about three members' reading, so the promise holds. Clients on a junior still count 0.6, and a disk without room still counts 10.
 
+## A firewall that stops only clients
+
+No host can see it. We had left it open because the leader can't tell a blocked client from one that only asks for maps. It needn't: an address with no connection at its gateway loses nothing by a move.
+
+A node names an address to the leader once a library there has asked it for over three maps in 15 s, each naming another gateway. After that word in five different seconds, with no connection reported between, the address is handed on, first to its standby.
+It tries three gateways in ten minutes at most. The word is the one for new addresses, so no message changed. Nameless clients don't count, since scripts poll maps. A client that retries less often than every 4 s isn't noticed.
+
 ## Measurements
 
 `ebb-measure routes` on the rig had 12 hosts of one core each, 24,000 requests/s, and one connection to each node. Other work kept the machine busy. Each cell has three turns of 5 s, taken alternately.
@@ -101,7 +108,6 @@ In four of those the flood was fixed, and a repeat showed it to be a sixth of th
 
 ## Left
 
-- A firewall that blocks a gateway only for clients still keeps them there. The leader would need the endpoint's word that an address keeps asking for maps, and can't tell that from a client that only asks.
 - An address stays on a host that has ceased to be one of those that stay, until that leaves.
 - A host with no member doesn't report, so its clients' load is unseen.
 - The whole-cluster simulator sends no gateway's report. The director's part runs in the model, and the gateways' part in the simulator of connections.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A firewall keeps one client's address from its gateway, which all hosts can still reach. Default redis-py must write within 20 s.
 
 With --control the ports stay open.

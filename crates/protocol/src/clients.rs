@@ -130,7 +130,8 @@ impl ClientTable {
 /// What a gateway tells the coordinators' leader, through a member.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientNews {
-    /// These addresses have logged in, and wait for an entry. It is repeated while they do.
+    /// These addresses have logged in, and wait for an entry. It is repeated while they do. An address that has an entry
+    /// is named if it keeps asking for maps that send it elsewhere.
     Unplaced(Vec<Clients>),
     /// Of the gateway of the member's own host. Sent at each change, and again in each session.
     Usage(Usage),

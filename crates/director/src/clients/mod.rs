@@ -12,19 +12,21 @@
 mod loads;
 mod relief;
 mod tally;
+mod unreached;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
-use ebb_protocol::clients::{Clients, MOST_ADDRESSES, Place};
+use ebb_protocol::clients::{Clients, MOST_ADDRESSES, Place, Usage};
 use ebb_protocol::format::Feature;
 use ebb_protocol::{MemberId, Time};
 
 pub(crate) use self::loads::GatewayLoads;
-use self::relief::{relieve, use_growth};
+use self::relief::{Moves, relieve, use_growth};
 use self::tally::{Among, CONNECTED, Served, Tally};
+use self::unreached::Unreached;
 use crate::command::Step;
 use crate::facts::View;
 use crate::proposer::Proposer;
@@ -72,6 +74,7 @@ pub(crate) struct ClientPlacement {
     /// By the host's number.
     overloaded_since: BTreeMap<usize, Time>,
     is_to_rebalance: bool,
+    unreached: Unreached,
 }
 
 impl ClientPlacement {
@@ -89,7 +92,8 @@ impl ClientPlacement {
     }
 
     /// It may be the last that a move was waiting for.
-    pub fn note_usage(&mut self, now: Time) {
+    pub fn note_usage(&mut self, host: usize, usage: &Usage, now: Time) {
+        self.unreached.note_usage(host, usage);
         self.next_review = if self.is_moving { now } else { self.next_review };
     }
 
@@ -106,6 +110,13 @@ impl ClientPlacement {
 
     pub fn review(&mut self, view: View, proposer: &mut Proposer) {
         let (now, is_due) = (view.now, view.now >= self.next_review);
+        self.unplaced.retain(|address, at| {
+            let Some((clients, place)) = view.map.clients.entry_for(*address) else { return true };
+            if let Some(presence) = place.gateway.and_then(|it| view.roster.get(it)) {
+                self.unreached.note_ask(clients, presence.host, *at);
+            }
+            false
+        });
         if !is_due && self.unplaced.is_empty() || self.is_in_flight || now < self.next_change {
             return;
         }
@@ -231,6 +242,8 @@ impl ClientPlacement {
         let earlier = std::mem::take(&mut self.overloaded_since);
         // While members are away, some clients are only at their standbys, and no load is as it will be.
         let is_calm = view.map.active_members().all(|it| view.roster.is_up(it) || view.map.members[&it].lost);
+        let unreached = self.unreached.moves(view, &mut tally);
+        self.note_moves(unreached, now, changes);
         if is_asked {
             tally.send_strays_home(view);
         } else if !is_calm {
@@ -266,6 +279,10 @@ impl ClientPlacement {
             let is_unmoved = |clients| may_move(clients) && moves.iter().all(|(moved, _)| *moved != clients);
             moves.extend(use_growth(&mut tally, view.map.newest_gateway, is_unmoved));
         }
+        self.note_moves(moves, now, changes);
+    }
+
+    fn note_moves(&mut self, moves: Moves, now: Time, changes: &mut Changes) {
         for (clients, place) in moves {
             tracing::info!(?clients, ?place, "handing clients on");
             self.is_moving = true;

@@ -58,7 +58,7 @@ pub(super) fn use_growth(tally: &mut Tally, newest: MemberId, may_move: impl Fn(
     moves
 }
 
-fn hand_on(tally: &mut Tally, served: Served, from: Gateway, to: Gateway) -> (Clients, Place) {
+pub(super) fn hand_on(tally: &mut Tally, served: Served, from: Gateway, to: Gateway) -> (Clients, Place) {
     tally.take_away(served.weight, from);
     (served.clients, Place { former: Some(from.member), ..tally.place(served, to) })
 }

@@ -13,8 +13,9 @@ impl Director {
         match news {
             ClientNews::Unplaced(addresses) => self.clients.note_unplaced(addresses, now),
             ClientNews::Usage(usage) => {
-                self.clients.note_usage(now);
-                self.facts.gateways.note_usage(self.facts.roster.members[&member].host, usage, now)
+                let host = self.facts.roster.members[&member].host;
+                self.clients.note_usage(host, &usage, now);
+                self.facts.gateways.note_usage(host, usage, now)
             }
             ClientNews::Rebalance => self.clients.note_rebalance(now),
         }

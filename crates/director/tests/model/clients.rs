@@ -354,3 +354,24 @@ fn the_standby_inherits_the_clients_of_a_member_that_is_retired() {
     let after = it.place(address(0));
     assert!(after.gateway == before.standby && after.standby.is_some_and(|it| !leavers.contains(&it)));
 }
+
+#[test]
+fn an_address_that_keeps_asking_for_maps_and_never_connects_tries_a_few_other_gateways() {
+    let mut it = Served::new(&[2; 5]);
+    it.connect(0..3, 10);
+    let [blocked, connected, brief] = [0, 1, 2].map(address);
+    let before = [blocked, connected, brief].map(|address| it.place(address));
+    it.clients.remove(&blocked);
+    let (brief_client, mut tried) = (it.clients[&brief], vec![before[0].gateway]);
+    for second in 0..300 {
+        it.tell(MemberId(1), ClientNews::Unplaced([blocked, connected, brief].map(Clients::At).into()));
+        it.clients.remove(&brief);
+        it.clients.extend((second % 3 == 0).then_some((brief, brief_client)));
+        it.run_for(seconds(1));
+        tried.push(it.place(blocked).gateway);
+        tried.dedup();
+        assert!(second < 10 || tried.len() > 1);
+    }
+    assert_eq!((tried[1], tried.len(), BTreeSet::from_iter(&tried).len()), (before[0].standby, 4, 4));
+    assert_eq!([connected, brief].map(|address| it.place(address)), before[1..]);
+}

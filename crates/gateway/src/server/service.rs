@@ -214,7 +214,12 @@ impl Server for Front<'_> {
 
     fn topology(&self) -> Topology {
         let (Service { contacts, map, .. }, viewer) = (self.service, self.viewer);
-        map.gateway_for(viewer.source).inspect(|gateway| contacts.sightings.note_named(*gateway));
+        if let Some(gateway) = map.gateway_for(viewer.source) {
+            contacts.sightings.note_named(gateway);
+            if viewer.is_a_cluster_library && gateway != contacts.address {
+                contacts.unplaced.note_sent_on(viewer.source);
+            }
+        }
         if viewer.shares_replicas && contacts.post.moves(|moves, _| moves.has_a_replica_reader(viewer.source))
         {
             return map.topology(viewer.without_standby(), &[]);

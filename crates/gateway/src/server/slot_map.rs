@@ -26,6 +26,8 @@ pub struct Viewer {
     pub is_at_the_unlisted_port: bool,
     pub stops_over: bool,
     pub shares_replicas: bool,
+    /// Tools and scripts may ask for maps that they never use.
+    pub is_a_cluster_library: bool,
     reads_from_replicas: bool,
     fallback: Fallback,
 }
@@ -63,6 +65,8 @@ impl Viewer {
             is_at_the_unlisted_port: false,
             stops_over: stops_over(session),
             shares_replicas: shares_replicas(session),
+            is_a_cluster_library: !session.is_proxied()
+                && (session.library().is_some() || stops_over(session)),
             reads_from_replicas: session.reads_from_replicas(),
             fallback,
         }

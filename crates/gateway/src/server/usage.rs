@@ -17,6 +17,10 @@ use crate::ranking::Source;
 const LONGEST_WAIT: Duration = Duration::from_millis(450);
 /// An address that has waited in vain isn't held up again for this long.
 const SPARED_FOR: Duration = Duration::from_secs(10);
+/// A library that starts, or loads maps on a timer, asks one node for no more in the next time.
+const USUAL_ASKS: u32 = 3;
+const ASKS_SPAN: Duration = Duration::from_secs(15);
+const BETWEEN_REPORTS: Duration = Duration::from_millis(1100);
 /// Rates follow a change within about this time.
 const SMOOTHING_SECONDS: f64 = 3.0;
 /// In requests a second. A lone request keeps the rate above this for some seconds.
@@ -114,14 +118,39 @@ impl Rates {
     }
 }
 
-/// The addresses that have logged in with no entry in the table.
+/// The addresses that have logged in with no entry in the table, and those whose entry may be of no use to them.
 #[derive(Default)]
 pub struct Unplaced {
     since: Mutex<BTreeMap<Source, Instant>>,
+    asking: Mutex<Asking>,
     pub has_come: Notify,
 }
 
+/// Of the last [`ASKS_SPAN`].
+#[derive(Default)]
+struct Asking {
+    since: Option<Instant>,
+    /// How often each address has asked, and when that was last worth a report.
+    counts: BTreeMap<Source, (u32, Option<Instant>)>,
+    unreported: Vec<Source>,
+}
+
 impl Unplaced {
+    /// A library was shown a map that names another gateway.
+    pub fn note_sent_on(&self, source: Source) {
+        let (now, Asking { since, counts, unreported }) = (Instant::now(), &mut *locked(&self.asking));
+        if since.is_none_or(|since| now > since + ASKS_SPAN) {
+            (*since, *counts, *unreported) = (Some(now), BTreeMap::new(), Vec::new());
+        }
+        let (count, reported) = counts.entry(source).or_default();
+        *count += 1;
+        if *count > USUAL_ASKS && reported.is_none_or(|at| now > at + BETWEEN_REPORTS) {
+            *reported = Some(now);
+            unreported.push(source);
+            self.has_come.notify_one();
+        }
+    }
+
     pub fn must_wait(&self, source: Source) -> bool {
         let (now, mut all) = (Instant::now(), locked(&self.since));
         let since =
@@ -136,9 +165,10 @@ impl Unplaced {
     pub fn waiting(&self, table: &ClientTable) -> Vec<Clients> {
         let (now, mut all) = (Instant::now(), locked(&self.since));
         all.retain(|source, since| now < *since + SPARED_FOR && table.entry_for(*source).is_none());
-        all.iter()
-            .filter(|(_, since)| now < **since + LONGEST_WAIT)
-            .map(|(source, _)| Clients::at(*source))
-            .collect()
+        let waiting = all.iter().filter(|(_, since)| now < **since + LONGEST_WAIT).map(|(source, _)| *source);
+        let mut asking = std::mem::take(&mut locked(&self.asking).unreported);
+        // One that went by its hash is adopted where it is served.
+        asking.retain(|source| table.entry_for(*source).is_some());
+        waiting.chain(asking).map(Clients::at).collect()
     }
 }

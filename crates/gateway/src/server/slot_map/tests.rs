@@ -36,6 +36,7 @@ fn map_at(id: u32, view: &View) -> SlotMap {
 
 fn viewer(number: u32, fallback: Fallback) -> Viewer {
     Viewer {
+        is_a_cluster_library: true,
         reads_from_replicas: false,
         source: IpAddr::from((10 << 24 | number).to_be_bytes()),
         side_port: None,
