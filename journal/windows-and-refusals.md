@@ -148,3 +148,44 @@ In the second row, `perf` gave the gateways two thirds of both processors, or ab
 
 No window sees that wait, since it is spread over the queue for accepting, the greeting and the member. A rule that could work would date a first request from its connection, start nothing while that queue is old, and refuse at about 500 ms.
 It wasn't built. It would let a flood of connections stop the clients that have logged in, and would refuse a crowd that comes back after a failover. It also halves the wait that the manual allows before a refusal.
+
+## A third attempt: a crowd
+
+The first two attempts each turned one knob. The seconds of a failing run showed a state that feeds itself: 16,000 requests a second timed out while those on old connections were served in 150 ms. The queue for accepting was always over
+a second long, so every connection was dead by its turn, and the pool never grew. Accepting faster by itself only moved the wait to the members, since 100 windows at their floor admit 17,000 small writes.
+
+So four things now change together, once 128 logins in a row at one event loop have each taken over 100 ms. They last until nothing has been refused for 2 s.
+
+- The loop empties the kernel's queue into a *lobby*, and still takes up only 32 connections in a turn, the newest first. One that has waited 1.5 s goes ahead, or is dropped if its client has left.
+- Windows lose their floor, and aim at 150 ms, or at twice the quickest recent answer if the member is far away.
+- The newest held request goes first.
+- A request is refused once it has waited 400 ms, counted from its connection if it is the first. None is refused as it comes.
+
+Only logins count, so strangers can't start it. Only a request that finds its window full is refused, and a stall's backlog is spared. That answers the objections to the rule that the second attempt didn't build.
+
+We first had no lobby, and only accepted more. These are single runs of a debug build, on two processors that other work shared, at a load of 110 to 170. Peaks were 13,000 to 19,000 a second.
+
+| Accepts | Aim, ms | Refused after, ms | In time, of the peak | Late, of those due | Refused a second |
+| --- | --- | --- | --- | --- | --- |
+| Before | | | 60% | 20% | Under 800 |
+| 32 | 150 | 400 | 72% | 11% | 8,000 |
+| 96 | 100 | 400 | 45% | 14% | 9,000 |
+| 96 | 100 | 300 | 49% | 13% | 10,000 |
+| 256 | 150 | 400 | 51% | 3% | 20,000 |
+| The same, twice more | | | 9 and 12% | 18 and 22% | Under 3,200 |
+| 256 | 60 | 300 | 9% | 23% | Under 3,000 |
+| 1,024 | 150 | 300 | 14% | 21% | Under 1,300 |
+| 256, and also refusing as they come | 150 | 300 | 26% | 5% | 20,000 |
+
+With few accepts, 10,000 connections stay in the dead queue. With many, or with narrow windows, logins take all the time. We chose 256 from its one good run, and its next two collapsed.
+No number of accepts is right, because the number wasn't the fault: the order was. With the lobby, logins keep their old share of the time, and each of them succeeds.
+
+| Build, at a load of 125 to 225 | In time, of the peak | Late, of those due | Late in the twelfth second | Median refusal, ms |
+| --- | --- | --- | --- | --- |
+| Before, three runs | 60, 52, 88% | 20, 21, 18% | 16,400; 16,000; 14,200 | Hardly any were refused |
+| With the lobby, four runs | 69, 52, 57, 59% | 3, 7, 4, 10% | 300; 220; 270; 3,700 | 620 to 660 |
+
+The last two of each row were alternated. The state now ends by itself, mostly in 6 to 9 s. Refusing 20,000 requests a second has its price, and the best run before served more than any since.
+
+**`overloaded_gateway_times_requests_out` still fails,** since it allows no timeout at all. Its first 16,000 connections cost 0.6 s of both processors at a release build's 78 µs each, before any request is served, and these runs had about half that speed.
+It wasn't tried on an idle machine.

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use ebb_protocol::MemberId;
 use ebb_protocol::operation::{MANY_RECEIPTS, Operation};
 use serde::Serialize;
 
 use super::window::{WindowId, Windows};
-use super::{ClientId, Forwarder, Reply, RequestId, Sending, Shell, Stage, stream_of};
+use super::{Client, ClientId, Forwarder, Reply, RequestId, Sending, Shell, Stage, stream_of};
 
 /// The requests that were read from a connection in one go.
 pub(super) struct Burst {
@@ -23,11 +24,23 @@ impl<O: Operation + Serialize> Forwarder<O> {
         overloaded.filter(|id| id.is_for_writes == by_writes).map(|id| id.member).collect()
     }
 
+    /// Due when a client has logged in, with how long ago it connected.
+    pub fn note_login(&mut self, client: ClientId, waited: Duration) {
+        self.windows.note_login(waited, self.now);
+        if self.has_a_crowd() {
+            self.clients.entry(client).or_insert_with(Client::new).login = Some((waited, self.now));
+        }
+    }
+
+    pub fn has_a_crowd(&self) -> bool {
+        self.windows.has_a_crowd(self.now)
+    }
+
     /// Returns whether there was anything to look at.
     pub(super) fn admit_due(&mut self, shell: &impl Shell<O>) -> bool {
         if let Some((client, slot)) = self.due_lanes.pop() {
             self.admit(client, slot, None, shell);
-        } else if let Some(id) = self.windows.next_due() {
+        } else if let Some(id) = self.windows.next_due(self.now) {
             self.release(id, true, shell);
         } else if let Some(burst) = self.bursts.pop_front() {
             self.admit_burst(burst, shell);
@@ -38,7 +51,8 @@ impl<O: Operation + Serialize> Forwarder<O> {
     }
 
     pub(super) fn sweep_windows(&mut self, shell: &impl Shell<O>) {
-        let overdue = self.windows.overdue(|id| self.requests[&id].arrived, self.now);
+        let since = |id| self.requests[&id].arrived.saturating_sub(self.requests[&id].connecting);
+        let overdue = self.windows.overdue(since, self.now);
         overdue.into_iter().for_each(|id| self.finish(id, Reply::Overloaded));
         self.windows.probes(self.now).into_iter().for_each(|id| self.release(id, true, shell));
     }

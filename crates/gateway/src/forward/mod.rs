@@ -21,12 +21,14 @@
 //! clients resend by themselves. A request that seems to stand alone may be part of a pipeline, whose later requests
 //! would overtake it, and whose uncertain ones at other gateways would be sent again with it.
 //!
-//! **Overload.** `window.rs` keeps each member's queue short, and refuses what couldn't be served soon.
+//! **Overload.** `window.rs` keeps each member's queue short, and refuses what couldn't be served soon. `crowd.rs`
+//! notices when the wait is at the gateway's own door.
 //!
 //! **Slow readers.** `credit.rs` bounds the replies that wait for one client, and `reply_room.rs` those of all.
 
 mod admission;
 mod credit;
+mod crowd;
 mod lane;
 mod link;
 mod redirects;
@@ -189,6 +191,8 @@ struct Request<O> {
     work: Option<Work<O>>,
     slot: u16,
     arrived: Time,
+    /// How long its client had been waiting for a connection by then. Only a crowd's requests count that.
+    connecting: Duration,
     admitted: Option<Time>,
     /// When its last copy left, and how long that then waited to start.
     sent: Option<(Time, Duration)>,
@@ -309,6 +313,8 @@ struct Client {
     requests: VecDeque<RequestId>,
     /// The pipeline that it is sending has met an overload.
     is_refused: bool,
+    /// How long it took to log in amid a crowd, and when it did, until its first request.
+    login: Option<(Duration, Time)>,
     credit: Credit,
     redirects: Redirects,
 }
@@ -431,6 +437,9 @@ impl<O: Operation + Serialize> Forwarder<O> {
         let may_redirect = is_lone && !has_stray(burst[0].operation.slot());
         let Some(&Submission { sending, .. }) = burst.first() else { return };
         let first = self.last_request + 1;
+        let after_login = client.login.take().map(|(waited, at)| (waited, self.now - at));
+        let connecting =
+            after_login.filter(|(_, gap)| *gap < HOLD).map_or(Duration::ZERO, |(waited, gap)| waited + gap);
         for Submission {
             tag, operation, bytes, since, is_elsewhere, is_redirectable, is_a_later_part, ..
         } in burst.drain(..)
@@ -454,7 +463,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             let claim = Claim::new(bytes, sending == Sending::Bulk);
             self.requests.insert(
                 self.last_request,
-                Box::new(Request { claim, ..Request::new(Some(work), slot, since) }),
+                Box::new(Request { claim, connecting, ..Request::new(Some(work), slot, since) }),
             );
         }
         self.bursts.push_back(Burst { client: client_id, requests: first..=self.last_request, sending });
@@ -1056,6 +1065,7 @@ impl<O> Request<O> {
             work,
             slot,
             arrived,
+            connecting: Duration::ZERO,
             admitted: None,
             sent: None,
             stage,
@@ -1082,6 +1092,7 @@ impl Client {
             stopped_until: 0,
             requests: VecDeque::new(),
             is_refused: false,
+            login: None,
             credit: Credit::default(),
             redirects: Redirects::default(),
         }

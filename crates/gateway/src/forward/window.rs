@@ -6,6 +6,9 @@
 //! A request is refused as it comes, if those ahead of it would take too long at the rate at which the member is
 //! answering. A stall lengthens what counts as too long, so its backlog is served. A silence may be a stall or
 //! the load's own doing, but a closed link or a shard's refusal is an *outage* for certain.
+//!
+//! While there is a [crowd](super::crowd), processors are short, and no member reports that as a queue. So any slow answer
+//! narrows a window. Requests are then refused only once they have waited, since a pool would send the next at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +17,7 @@ use ebb_protocol::{MemberId, Time};
 use rustc_hash::FxHashMap;
 
 use super::RequestId;
+use super::crowd::Crowd;
 
 /// The time that a request should spend with its member. In an overload it is held for as long again.
 const TARGET: Duration = Duration::from_millis(250);
@@ -25,6 +29,10 @@ const REQUEST_COST: usize = 128;
 const FIRST_LIMIT: usize = 2 * USUAL_LIMIT;
 /// A slow disk or link delays few requests as much as many, so only a queue in the member makes a window smaller.
 const USUAL_LIMIT: usize = 64 << 10;
+const CROWDS_FIRST_LIMIT: usize = 4 << 10;
+/// With a turn of the event loop at each step, these two stay under a client's timeout of a second.
+const CROWDS_TARGET: Duration = Duration::from_millis(150);
+const CROWDS_LONGEST_WAIT: Duration = Duration::from_millis(400);
 const MOST_GROWTH: u32 = 8;
 /// How long a slow answer keeps quicker ones from widening the window, unless it was slow for a queue.
 const LONGEST_CAUTION: Duration = Duration::from_millis(100);
@@ -88,6 +96,7 @@ pub(super) struct Windows {
     holding: BTreeSet<WindowId>,
     /// Of the last failover's backlog.
     drained_at: Time,
+    crowd: Crowd,
 }
 
 #[derive(Default)]
@@ -115,6 +124,8 @@ struct Window {
     /// When the backlogs of stalls should have drained.
     drained_at: Time,
     overloaded_until: Time,
+    /// About the least time that an answer has lately taken, while there was no crowd.
+    quickest: Duration,
 }
 
 /// The cost of the requests that have come since some time.
@@ -151,7 +162,20 @@ impl Windows {
 
     /// Whether a request that has just come is to be refused.
     pub fn refuses(&mut self, id: WindowId, now: Time) -> bool {
-        self.window(id).refuses(now)
+        !self.crowd.is_there(now) && self.window(id).refuses(now)
+    }
+
+    /// A window that few clients have widened would let a whole crowd in at once.
+    pub fn note_login(&mut self, waited: Duration, now: Time) {
+        let was_there = self.crowd.is_there(now);
+        self.crowd.note_login(waited, now);
+        if !was_there && self.crowd.is_there(now) {
+            self.all.values_mut().for_each(|it| it.limit = it.limit.min(it.load.max(CROWDS_FIRST_LIMIT)));
+        }
+    }
+
+    pub fn has_a_crowd(&self, now: Time) -> bool {
+        self.crowd.is_there(now)
     }
 
     /// Returns whether there was room. If not, the request is held.
@@ -198,10 +222,10 @@ impl Windows {
     pub fn leave_served(&mut self, claim: &mut Claim, sample: Sample, now: Time) {
         self.note_outage(sample.outage, now);
         if let State::Inside(id, load) = claim.state {
-            let window = self.window(id);
+            let (has_a_crowd, window) = (self.crowd.is_there(now), self.window(id));
             (window.load, claim.state) = (window.load - claim.cost, State::Outside);
             window.note_service(claim.cost, now);
-            window.resize(claim.cost, load, sample, now);
+            window.resize((claim.cost, load), sample, has_a_crowd, now);
         }
     }
 
@@ -232,11 +256,18 @@ impl Windows {
     }
 
     /// A held request for which there is room. It is to leave, and then to enter.
-    pub fn next_due(&mut self) -> Option<RequestId> {
+    pub fn next_due(&mut self, now: Time) -> Option<RequestId> {
+        let has_a_crowd = self.crowd.is_there(now);
         let id = *self.holding.iter().find(|id| self.all[id].load < self.all[id].limit)?;
         let Window { short, bulk, is_bulks_turn, .. } = self.window(id);
         *is_bulks_turn = short.is_empty() || !*is_bulks_turn && !bulk.is_empty();
-        if *is_bulks_turn { bulk } else { short }.keys().next().copied()
+        match (*is_bulks_turn, has_a_crowd) {
+            (true, _) => bulk.keys().next(),
+            (false, false) => short.keys().next(),
+            // The oldest would mostly be answered after its client's timeout.
+            (false, true) => short.keys().next_back(),
+        }
+        .copied()
     }
 
     /// The newest request of each silent window, ever more seldom. The window may be full of requests for one shard,
@@ -248,10 +279,29 @@ impl Windows {
     }
 
     /// What piled up before an overload was found, and would now only keep later requests out.
-    pub fn overdue(&self, arrival: impl Fn(RequestId) -> Time, now: Time) -> Vec<RequestId> {
+    pub fn overdue(&mut self, arrival: impl Fn(RequestId) -> Time, now: Time) -> Vec<RequestId> {
+        if self.crowd.is_there(now) {
+            return self.overdue_in_a_crowd(arrival, now);
+        }
         let overloaded = self.holding.iter().map(|id| &self.all[id]).filter(|it| now < it.overloaded_until);
         let is_overdue = |id: &RequestId| now > arrival(*id) + 2 * TARGET;
         overloaded.flat_map(|it| it.short.keys().copied().take_while(&is_overdue)).collect()
+    }
+
+    /// The backlog of a stall is spared, as when the crowd comes from a machine that has died.
+    fn overdue_in_a_crowd(&mut self, arrival: impl Fn(RequestId) -> Time, now: Time) -> Vec<RequestId> {
+        let mut overdue = Vec::new();
+        for id in &self.holding {
+            let (window, before) = (self.all.get_mut(id).expect("it holds requests"), overdue.len());
+            if now < window.overloaded_until || now >= window.drained_at && !window.is_silent(now) {
+                overdue.extend(window.short.keys().filter(|id| now > arrival(**id) + CROWDS_LONGEST_WAIT));
+            }
+            if overdue.len() > before {
+                window.overloaded_until = now + OVERLOAD_LASTS;
+                self.crowd.prolong(now);
+            }
+        }
+        overdue
     }
 
     /// Returns all held requests, since they may now belong elsewhere. A stalled member's backlog may go to any other.
@@ -347,14 +397,22 @@ impl Window {
     }
 
     /// `load` was under way while the request took its time, so by Little's law the member's rate is their quotient.
-    fn resize(&mut self, cost: usize, load: usize, Sample { took, queued, is_retry, .. }: Sample, now: Time) {
+    fn resize(&mut self, (cost, load): (usize, usize), sample: Sample, has_a_crowd: bool, now: Time) {
+        let Sample { took, queued, is_retry, .. } = sample;
         let counts_until = now + (2 * queued.min(TARGET)).max(took.min(LONGEST_CAUTION));
         let is_slowest = counts_until >= self.slowest_until;
         let reassurance = Duration::from_micros(REASSURANCE.as_micros() as u64 * cost as u64 / load as u64);
         self.slowest_until = self.slowest_until.saturating_sub(reassurance).max(counts_until);
         let scaled = |time: Duration| (load as f32 * TARGET.div_duration_f32(time)) as usize;
         let by_queue = scaled((2 * queued).max(TARGET / 2)).min(self.floor(took, now));
-        let fitting = scaled(took.max(TARGET / MOST_GROWTH)).max(by_queue).max(1);
+        let fitting = if has_a_crowd {
+            let target = CROWDS_TARGET.max(2 * self.quickest);
+            (load as f32 * target.div_duration_f32(took.max(target / 2))) as usize
+        } else {
+            self.quickest = took.min(self.quickest + took / 64);
+            scaled(took.max(TARGET / MOST_GROWTH)).max(by_queue)
+        };
+        let fitting = fitting.max(1);
         if fitting >= load {
             self.limit = self.limit.max(if is_slowest { fitting } else { 0 });
         } else if !is_retry || 2 * queued > TARGET {

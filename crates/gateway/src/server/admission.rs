@@ -3,12 +3,15 @@
 //! A new connection displaces only one that hasn't logged in either. A login displaces a client with no request under
 //! way, if that one has been idle for a while or its address holds more connections. Otherwise the login is refused.
 
+mod lobby;
+
 use std::net::IpAddr;
 use std::time::Duration;
 
 use ebb_net::Occupants;
 use ebb_protocol::Time;
 
+pub use self::lobby::Lobby;
 use super::Limits;
 
 pub const IDLE: Duration = Duration::from_secs(3);

@@ -1,6 +1,7 @@
 //! A connection's place in the event loop, and its way to its service.
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use ebb_protocol::Time;
 use ebb_protocol::metrics::GatewayMetrics;
@@ -33,6 +34,8 @@ pub struct Client {
     /// When the event loop will next review it.
     pub alarm: Option<Time>,
     pub spill: Option<Spill>,
+    /// How long it had been connected when the event loop got it.
+    pub unaccepted: Duration,
     /// From when it has logged in, and has stopped waiting for its place.
     requests: Option<Counter>,
 }
@@ -58,6 +61,7 @@ impl Client {
             is_waiting: false,
             alarm: None,
             spill: None,
+            unaccepted: Duration::ZERO,
             requests: None,
         }
     }

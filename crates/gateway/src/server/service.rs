@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::admission::Lobby;
 use super::contacts::Contacts;
 use super::loops::LoopId;
 use super::slot_map::{SlotMap, Viewer};
@@ -37,6 +38,7 @@ const OVERLOADED: &str = "UNCERTAIN not run, though later requests may have: the
 pub struct Service {
     pub contacts: Arc<Contacts>,
     pub listeners: Vec<TcpListener>,
+    pub lobby: Lobby<(TcpStream, SocketAddr)>,
     pub map: SlotMap,
     pub forwarder: Forwarder<Request>,
     /// The keys of its links in the event loop.
@@ -77,6 +79,7 @@ impl Service {
             forwarder: Forwarder::new(Session { generation, id: rand::random() }),
             contacts,
             listeners: entrance.listeners.into_iter().map(TcpListener::from_std).collect(),
+            lobby: Lobby::new(),
             links: FxHashMap::default(),
             redialling: BTreeSet::new(),
             metrics: GatewayMetrics::default(),

@@ -147,6 +147,10 @@ pub fn age_of_new(socket: &impl AsRawFd) -> io::Result<Duration> {
     Ok(Duration::from_millis(info(socket)?.tcpi_last_data_sent.into()))
 }
 
+pub fn has_ended(socket: &impl AsRawFd) -> bool {
+    !info(socket).is_ok_and(|info| info.tcpi_state == ESTABLISHED)
+}
+
 #[allow(unsafe_code)]
 fn info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;

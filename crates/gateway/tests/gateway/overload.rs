@@ -54,12 +54,17 @@ struct Outside {
     answers: BTreeMap<Time, Vec<(CopyId, Duration)>>,
     /// As it does with requests that wait for its disk.
     gives_back: bool,
+    /// As it does when it only waits for a processor.
+    reports_no_queue: bool,
     tally: Tally,
 }
 
 impl Outside {
     fn serve(&mut self, came: Time, id: CopyId) {
-        self.answers.entry(self.now + self.delay + TICK).or_default().push((id, self.now - came));
+        self.answers
+            .entry(self.now + self.delay + TICK)
+            .or_default()
+            .push((id, (self.now - came) * u32::from(!self.reports_no_queue)));
     }
 }
 
@@ -95,20 +100,23 @@ struct Gateway {
     clients: ClientId,
     /// For each request that queues.
     easy_requests: u16,
+    /// How long each client has waited for its login.
+    connecting: Duration,
 }
 
 impl Gateway {
     fn new() -> Self {
         let mut core = Forwarder::new(Session { generation: 5, id: 7 });
         [0, 1].into_iter().for_each(|member| core.link_opened(MemberId(member)));
-        Self { core, outside: Outside::default(), clients: 0, easy_requests: 0 }
+        Self { core, outside: Outside::default(), clients: 0, easy_requests: 0, connecting: Duration::ZERO }
     }
 
     fn submit(&mut self, slots: impl Iterator<Item = u16>, sending: Sending) {
         let now = self.outside.now;
-        let submission =
-            |slot| Submission { sending, ..Submission::new(now.as_millis() as Tag, Write(slot), now) };
+        let began = now.saturating_sub(self.connecting).as_millis() as Tag;
+        let submission = |slot| Submission { sending, ..Submission::new(began, Write(slot), now) };
         self.clients += 1;
+        self.core.note_login(self.clients, self.connecting);
         self.core.set_patience(self.clients, Patience::of(Duration::from_secs(30)));
         self.core.submit(self.clients, &mut slots.map(submission).collect());
     }
@@ -154,6 +162,34 @@ fn an_overload_is_served_at_the_peak_and_ends_with_its_load() {
         gateway.offer(PEAK / 2, 2000);
         let after = gateway.offer(PEAK / 2, 1000);
         assert!(after.refused == 0 && after.slowest <= 2 * TICK, "{times}: {after:?}");
+    }
+}
+
+#[test]
+fn a_crowds_requests_are_served_or_refused_within_a_second_of_their_connections() {
+    let mut gateway = Gateway::new();
+    gateway.outside.reports_no_queue = true;
+    gateway.offer(PEAK / 2, 1000);
+    gateway.connecting = Duration::from_millis(300);
+    let during = gateway.offer(5 * PEAK, 5000);
+    assert!(during.served >= 4 * PEAK && during.refused >= 15 * PEAK, "{during:?}");
+    assert!(during.slowest.max(during.slowest_refusal) < Duration::from_millis(800), "{during:?}");
+    gateway.connecting = Duration::ZERO;
+    gateway.offer(PEAK / 2, 3000);
+    assert!(!gateway.core.has_a_crowd() && gateway.offer(PEAK / 2, 1000).refused == 0);
+}
+
+#[test]
+fn a_crowd_is_not_refused_for_a_stall_or_a_distant_member() {
+    for (stall, delay) in [(1500, 0), (0, 300)] {
+        let mut gateway = Gateway::new();
+        gateway.outside.delay = Duration::from_millis(delay);
+        gateway.offer(PEAK / 2, 3000);
+        (gateway.connecting, gateway.outside.is_stalled) = (Duration::from_millis(150), true);
+        assert_eq!(gateway.offer(PEAK / 2, stall).refused, 0);
+        gateway.outside.is_stalled = false;
+        let after = gateway.offer(PEAK / 2, 5000);
+        assert!(gateway.core.has_a_crowd() && after.refused == 0, "{stall}, {delay}: {after:?}");
     }
 }
 

@@ -17,11 +17,13 @@ use crate::forward::ClientId;
 use crate::server::admission::{IDLE, Login};
 use crate::server::client::Client;
 use crate::server::loops::Placement;
-use crate::server::tcp::{ClientSocket, Stage, age_of_new};
+use crate::server::tcp::{ClientSocket, Stage, age_of_new, has_ended};
 use crate::server::{Event, ServiceId};
 
 const CLIENT_READ_BYTES: usize = 64 << 10;
 const ACCEPTS_PER_TURN: usize = 32;
+/// Into the lobby, which costs far less than a login.
+const ACCEPTS_IN_A_CROWD: usize = 1024;
 /// A client that is given an empty map fails, or backs off for longer than the map takes to come.
 const FIRST_MAP_WITHIN: Duration = Duration::from_secs(4);
 /// A machine that loses power never closes its connections.
@@ -32,17 +34,37 @@ pub const NEEDS_TLS: &str = "ERR this cluster requires TLS; connect with what `e
 impl EventLoop {
     pub(super) fn accept(&mut self, key: usize) {
         let (service, place) = ((key / LISTENERS) as ServiceId, key % LISTENERS);
-        for _ in 0..ACCEPTS_PER_TURN {
-            let Some(outcome) = self.services.get(&service).map(|it| it.accept(place)) else { return };
-            match outcome {
+        let Some(it) = self.services.get(&service) else { return };
+        let has_a_crowd = it.forwarder.has_a_crowd() || it.lobby.count() > 0;
+        let room =
+            self.limits.of_one_loop().connections.saturating_sub(self.admission.count() + it.lobby.count());
+        let (now, mut has_more) = (self.sockets.now, true);
+        for _ in
+            0..if has_a_crowd { room.clamp(ACCEPTS_PER_TURN, ACCEPTS_IN_A_CROWD) } else { ACCEPTS_PER_TURN }
+        {
+            let it = self.services.get_mut(&service).expect("it was found");
+            match it.accept(place) {
+                Ok(connection) if has_a_crowd => it.lobby.enter(connection, now),
                 Ok((socket, peer)) => self.place_client(service, socket, peer),
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
                 Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
-                // The next connection has this tried again.
-                Err(error) => return self.log("cannot accept a client", error),
+                Err(error) => {
+                    // The next connection has this tried again.
+                    if error.kind() != ErrorKind::WouldBlock {
+                        self.log("cannot accept a client", error);
+                    }
+                    has_more = false;
+                    break;
+                }
             }
         }
-        self.accepting.push(key);
+        for _ in 0..ACCEPTS_PER_TURN {
+            let lobby = &mut self.services.get_mut(&service).expect("it was found").lobby;
+            let Some((socket, peer)) = lobby.next(|(socket, _)| has_ended(socket), now) else { break };
+            self.place_client(service, socket, peer);
+        }
+        if has_more || self.services[&service].lobby.count() > 0 {
+            self.accepting.push(key);
+        }
     }
 
     fn place_client(&mut self, service: ServiceId, socket: TcpStream, peer: SocketAddr) {
@@ -73,7 +95,7 @@ impl EventLoop {
         if self.services[&service].is_stopping {
             return;
         }
-        let key = self.sockets.clients.vacant_key();
+        let (key, unaccepted) = (self.sockets.clients.vacant_key(), age_of_new(&socket).unwrap_or_default());
         let _ = socket.set_nodelay(true);
         let _ =
             sockopt::set_socket_keepalive(&socket, true).and(sockopt::set_tcp_keepidle(&socket, PROBE_AFTER));
@@ -90,6 +112,7 @@ impl EventLoop {
             placement,
             self.sockets.now,
         ));
+        self.sockets.clients[key].unaccepted = unaccepted;
         if has_stood_still {
             self.sockets.clients[key].connection.note_freeze();
         }
@@ -221,7 +244,9 @@ impl EventLoop {
                 return self.close_client(key, Some(TOO_MANY));
             }
         }
-        let client = &mut self.sockets.clients[key];
+        let (client, now) = (&mut self.sockets.clients[key], self.sockets.now);
+        let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
+        service.feed(now).note_login(key as ClientId, client.unaccepted + (now - client.connection.opened));
         (client.connection.is_admitted, client.is_due) = (true, true);
         self.serve_client(key, false);
     }
