@@ -187,3 +187,27 @@ The load was lower than for the earlier counts, so the shares don't compare. Mos
 Some of those were needless: its calls behind the first redirect were refused until it had a map, though their tickets keep the order. They are now redirected too. The core's test shows that, but 80 idle moves of the real client had no error either before or after.
 
 The simulator then found [one more reorder](bugs/ended-spread-runs-a-call-ahead-of-its-redirects.md), whose fix came after these runs.
+
+## Counts with local gateways
+
+`generators/hand_overs` with `LOCAL=1` and seeds 43 to 45 made 1,170 moves, with a debug build at a load of 140 to 225 on 32 cores. The build had the gateway of bf992b1f, but lacked the 22 unrelated commits that came just before that
+and its four companions. It had the fix for [a reorder](bugs/old-ticket-reorders-the-next-move.md) that another script had just found.
+Six more clients used one `ebb gateway` throughout, which was told to upgrade itself in each of the 51 rounds.
+
+**None doubled or reordered a write, and no scan was wrong,** apart from valkey-glide's repeated keys in 20 moves. The workers read only by scanning, so this says nothing of stale reads.
+
+| Client, of 90 hand-overs each | With a failed write | Nameless | With RESP2 | At the local gateway |
+| --- | --- | --- | --- | --- |
+| redis-py | 9 | 10 | 0 | 0 |
+| asyncio | 0 | 6 | | 0 |
+| ioredis | 38 | 43 | | 0 |
+| ioredis 5 | 35 | | | |
+| node-redis | 0 | 4 | 85 | 0 |
+| redis-rs | 24 | | | 0 |
+| valkey-glide | 65 | | | 83 |
+
+All but two of valkey-glide's errors at the local gateway were its own timeouts.
+
+**All three runs still fail,** since in nearly every hand-over some worker took over 20 s. Most were scans, and most of those were at the local gateway, whose one thread served six clients. That wasn't traced.
+With seed 43, valkey-glide timed out from its fifth hand-over to the end, which fits [its known hang](bugs/second-redirect-hangs-glide.md).
+Two earlier runs, of 143 moves, ended when a maintenance was refused. The generator now waits until it is accepted.
