@@ -55,6 +55,7 @@ def main() -> None:
 
         threading.Thread(target=sample).start()
         asked, recorder, line = 0.0, None, ""
+        served: list[device.Request] = []
         for line in demo.stderr or []:
             if "Starting" in line and "TRACE" in os.environ:
                 recorder = device.record()
@@ -62,12 +63,12 @@ def main() -> None:
                 asked = time.monotonic()
             elif "Converged on" in line and recorder:
                 device.stop(recorder)
+                served = list(device.requests())
         if demo.wait():
             print(line[:200])
         if recorder:
             device.stop(recorder)
         output.seek(0)
-        served = device.requests() if recorder else []
         show(
             json.load(output),
             [(at - asked, it) for at, it in samples],
@@ -84,7 +85,7 @@ def show(
         report["latency"],
     )
     rows = int(os.environ.get("ROWS", "12"))
-    edges = [-5, *(length * row / rows for row in range(rows + 1))]
+    edges = [-20, -12, -5, *(length * row / rows for row in range(rows + 1))]
     print("until moved unread pace p50 p99", *samples[0][1], "busy% bulkMB/s")
     for start, end in itertools.pairwise(edges):
         (began, first), (ended, last) = (
@@ -126,6 +127,15 @@ def show(
             "10 s before:", device.totals([it for it in served if -10 <= it.ended < 0])
         )
         print("shrink:", device.totals([it for it in served if 0 <= it.ended < length]))
+    for costs in (report[it] for it in ("costsBefore", "costs") if it in report):
+        used = sorted(costs["processorSeconds"].items(), key=lambda it: -it[1])
+        print(
+            "cores:",
+            *(
+                f"{name.removeprefix('member: ')[:7]} {seconds / costs['seconds']:.1f}"
+                for name, seconds in used[:8]
+            ),
+        )
     deletion = report["deletion"] or {"atSeconds": zero, "writableSeconds": 0}
     print(
         f"shrink {length:.2f} s, preload {report['preloadSeconds']:.0f} s, x{report['movedOverLeast']:.2f},",
@@ -135,7 +145,7 @@ def show(
     )
     print(
         *(
-            f"{it['name']} {it['seconds']:.2f}"
+            f"{it['name'][:9]} {it['seconds']:.1f}"
             for it in report["timeline"].get("steps", [])
         ),
         sep=", ",
