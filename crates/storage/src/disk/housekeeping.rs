@@ -279,7 +279,7 @@ impl DiskStore {
     }
 
     fn bound_space(&mut self) {
-        let (space, window) = (self.priced_space(), self.limits.window_bytes);
+        let (space, window) = (self.summaries.space, self.limits.window_bytes);
         self.table_cache.volume.trash.tolerate(window.max(space.live / LIVE_BYTES_PER_TRASH_BYTE));
         let price = if self.jobs.is_merging() { space.price(window) } else { 0.0 };
         self.housekeeping.debt.update(price, self.clock, self.jobs.merged_bytes());

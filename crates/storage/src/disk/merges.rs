@@ -1,27 +1,27 @@
 //! Chooses which runs to merge or trim, and in which order, and takes in the results.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use ebb_protocol::ShardId;
 use ebb_protocol::metrics::vitals::StoreVitals;
 use ebb_protocol::sharding::Sharding;
 
 use super::DiskStore;
-use super::garbage::{DELETED_RATIO, Space};
+use super::garbage::DELETED_RATIO;
 use super::housekeeping::Activity;
 use super::jobs::{Lane, MergePlan, Subject};
 use super::table::Fault;
 use super::tree::Run;
 
 pub const LANES: [Lane; 3] = [Lane::SmallMerge, Lane::LargeMerge, Lane::TrimForCopy];
-/// A tree with this many runs is half way to holding writes back.
-const URGENT_RUNS: usize = 20;
-/// Deferred merges wait until a tree has this many runs, or the member this many windows more garbage than is usual.
-const DEFERRED_RUNS: usize = 16;
-const DEFERRED_GARBAGE_WINDOWS: u64 = 8;
-/// Just short of holding writes back. Each run slows reads, so a long drain doesn't go this far.
-const DEFERRED_RUNS_IN_A_PROOF: usize = 36;
-const CLEARED_GARBAGE_RATIO: f64 = 0.1;
+/// A tree with this many runs is well on its way to holding writes back.
+const URGENT_RUNS: usize = 28;
+/// Each run slows reads a little. Where the disk is what is short, a tree may have this many before any is merged.
+const RUNS_ON_A_CROWDED_DISK: usize = 16;
+const RUNS_IN_A_REMOVAL: usize = 24;
+/// Only dozens of logs that wait for one disk call for so long a cycle.
+const CROWDED_SYNC_CYCLE: Duration = Duration::from_millis(5);
 /// A shard that is short of room is merged at this little garbage.
 const COMPACT_GARBAGE_RATIO: f64 = 0.05;
 /// A run of this part of a full table, or more, gets a table on each side of its shard's next split.
@@ -44,9 +44,10 @@ pub struct MergePolicy {
     /// A small member under overwrites would otherwise write all its data again after every other flush, to free
     /// less than its log takes.
     lets_garbage_gather: bool,
+    /// Garbage is freed only while writes pay for it.
     is_deferring: bool,
-    /// Garbage ran out of room before a proof had passed, so the next try starts with as little as can be.
-    clears_garbage: bool,
+    /// A tree with fewer is merged only for its garbage.
+    tolerated_runs: usize,
     /// Nothing has been written for a while.
     is_idle: bool,
     /// The member's garbage, while writes pay for it. No tree waits for more, so they never pay with nothing to merge.
@@ -66,8 +67,8 @@ impl DiskStore {
         self.housekeeping.map_sharding = sharding;
     }
 
-    /// Puts off the merges that can wait. In a removal they would take the disk from copies, rewrite what is about to be
-    /// destroyed, and replace tables that have been read back with others that haven't.
+    /// Puts off the merges that can wait. In a removal they would take the disk from copies, and rewrite what is about to be
+    /// destroyed or has just been read back.
     pub fn defer_merges(&mut self, defers: bool) {
         if std::mem::replace(&mut self.housekeeping.defers_merges, defers) != defers {
             if defers {
@@ -87,27 +88,20 @@ impl DiskStore {
         }
     }
 
-    /// Without the garbage for which writes don't pay.
-    pub(super) fn priced_space(&self) -> Space {
-        let windows = if self.housekeeping.merge_policy.is_deferring { DEFERRED_GARBAGE_WINDOWS } else { 0 };
-        let Space { live, garbage } = self.summaries.space;
-        Space { live, garbage: garbage.saturating_sub(windows * self.limits.window_bytes) }
-    }
-
     pub(super) fn merge_policy(&self) -> MergePolicy {
-        let (space, window) = (self.priced_space(), self.limits.window_bytes);
-        let before = self.housekeeping.merge_policy;
-        let is_clean = space.garbage < window || space.garbage_ratio() < 2.0 * CLEARED_GARBAGE_RATIO;
-        let is_deferring = self.housekeeping.defers_merges
-            && self.housekeeping.kept_compact.is_empty()
-            && space.price(window) == 0.0
-            && (before.is_deferring || !before.clears_garbage || is_clean);
+        let (space, window) = (self.summaries.space, self.limits.window_bytes);
+        let is_deferring = self.housekeeping.defers_merges && self.housekeeping.kept_compact.is_empty();
+        let is_crowded =
+            self.sync_cycle >= CROWDED_SYNC_CYCLE;
         MergePolicy {
             is_deferring,
-            clears_garbage: (before.clears_garbage || before.is_deferring && !is_deferring)
-                && self.owes_a_proof(),
+            tolerated_runs: match (is_deferring, is_crowded) {
+                (true, _) => RUNS_IN_A_REMOVAL,
+                (false, true) => RUNS_ON_A_CROWDED_DISK,
+                (false, false) => 0,
+            },
             lets_garbage_gather: self.housekeeping.activity == Activity::Writing
-                && self.summaries.space.garbage < self.negligible_garbage(),
+                && space.garbage < self.negligible_garbage(),
             is_idle: self.housekeeping.was_idle && self.housekeeping.activity != Activity::Writing,
             priced_percent: (space.price(window) > 0.0).then(|| (space.garbage_ratio() * 100.0) as u64),
         }
@@ -171,9 +165,7 @@ impl DiskStore {
                 true => COMPACT_GARBAGE_RATIO,
                 false if tree.has_shrunk() => 0.0,
                 false if policy.lets_garbage_gather => f64::INFINITY,
-                // Before that, freeing its garbage leaves less to read or to copy.
-                false if policy.is_deferring && self.has_begun_reading_back(shard) => f64::INFINITY,
-                false if policy.clears_garbage => CLEARED_GARBAGE_RATIO,
+                false if policy.is_deferring => priced_ratio.unwrap_or(f64::INFINITY),
                 false => (0.4 + jitter as f64 * 0.003).min(priced_ratio.unwrap_or(f64::MAX)),
             };
             let need = match priced_ratio {
@@ -183,12 +175,7 @@ impl DiskStore {
                 _ => Need::Runs(tree.runs.len()),
             };
             let (fan_in, has_holes) = (6 + jitter as usize % 3, |run: &Run| self.suspects.are_in(run));
-            let most_runs = || match self.is_being_proved(shard) && self.has_begun_reading_back(shard) {
-                true => DEFERRED_RUNS_IN_A_PROOF,
-                false => DEFERRED_RUNS,
-            };
-            let fan_in =
-                if policy.is_deferring && tree.runs.len() < most_runs() { usize::MAX } else { fan_in };
+            let fan_in = if tree.runs.len() < policy.tolerated_runs { usize::MAX } else { fan_in };
             for runs in tree.runs_to_merge(garbage_ratio, fan_in, has_holes).into_iter().flatten() {
                 let input_bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
                 // A merge of all runs writes only what is live, so deleting keys gets a full disk going again.

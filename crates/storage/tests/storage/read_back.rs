@@ -226,24 +226,25 @@ fn a_table_that_is_flushed_or_arrives_between_two_proofs_is_read_too() {
 }
 
 #[test]
-fn deferred_merges_leave_passes_standing_until_a_tree_is_crowded() {
+fn deferred_merges_wait_until_a_tree_is_crowded_and_then_leave_nothing_to_read() {
     let home = Home::in_memory();
     let mut running = home.open(Limits { window_bytes: Limits::default().window_bytes, ..TINY });
     running.store.defer_merges(true);
-    let tables = Vec::from_iter((0..15).map(|_| write_table(&home, &mut running, SHARD)));
+    let tables = Vec::from_iter((0..23).map(|_| write_table(&home, &mut running, SHARD)));
     read_ahead(&mut running, EXCLUSION);
     assert!(running.vouches(SHARD));
-    (15..35).for_each(|_| _ = write_table(&home, &mut running, SHARD));
     assert!(tables.iter().all(|table| table.exists()));
+    running.store.pace_read_back(None, 1.0);
     write_table(&home, &mut running, SHARD);
     // A file's removal wakes nobody.
     let is_merged = |_| {
         running.sync();
         running.store.maintain();
         std::thread::sleep(Duration::from_millis(10));
-        !tables[14].exists()
+        !tables[22].exists()
     };
     assert!((0..6000).any(is_merged));
+    assert_eq!(running.store.bytes_to_read_back(), 0);
 }
 
 #[test]

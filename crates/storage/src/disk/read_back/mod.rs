@@ -1,10 +1,9 @@
 //! Reads a replica's files back from the device, after a leaver's exclusion and before the replica vouches for it.
 //!
 //! A new table is read as it is written, and a comparison reads all of a replica's. Tables never change, so the others are
-//! read beside the drain, at a speed that ends with it.
-//! So are the log's full segments, in its last seconds, and the rest once a proof asks. The log never stops growing, so it
-//! is read as far as it reached at each replica's first request in its present epoch. No leaver is in that epoch, so
-//! none has what the shard logs later.
+//! read beside the drain, at a speed that ends with it. So are the log's full segments, in its last seconds, and the rest
+//! once a proof asks. The log never stops growing, so it is read as far as it reached at each replica's first request in its
+//! present epoch. No leaver is in that epoch, so none has what the shard logs later.
 
 mod saved;
 mod seats;
@@ -226,21 +225,9 @@ impl DiskStore {
     }
 
     /// Whether one has asked, for a removal that still goes on.
-    pub(super) fn owes_a_proof(&self) -> bool {
+    fn owes_a_proof(&self) -> bool {
         let ReadBack { first_asked, order, .. } = &self.read_back;
         first_asked.keys().any(|asked| order.exclusions.contains(&asked.exclusion))
-    }
-
-    pub(super) fn is_being_proved(&self, shard: ShardId) -> bool {
-        let least = Request { shard, exclusion: Exclusion(0), incarnation: 0, epoch: 0 };
-        self.read_back.first_asked.range(least..).next().is_some_and(|(asked, _)| asked.shard == shard)
-    }
-
-    pub(super) fn has_begun_reading_back(&self, shard: ShardId) -> bool {
-        let ReadBack { order, passes, .. } = &self.read_back;
-        order.shards.get(&shard).is_some_and(|exclusion| {
-            self.readable_tables(shard).any(|it| passes.follows(&File::Table(it.meta.number), *exclusion))
-        })
     }
 
     /// Whether all of the replica's files have a pass that counts. The reading of the others begins.
