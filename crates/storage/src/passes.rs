@@ -68,6 +68,10 @@ impl<File: Ord> Passes<File> {
         both.is_some_and(|(pass, heard)| pass.began > *heard || !Guard::PassesFollowTheExclusion.holds())
     }
 
+    pub fn follows_every_exclusion(&self, time: Time) -> bool {
+        self.first_heard.values().all(|heard| time > *heard)
+    }
+
     pub fn counts(&self, file: &File, exclusion: Exclusion, now: Time) -> bool {
         self.follows(file, exclusion) && self.is_recent(self.latest[file].began, now)
     }

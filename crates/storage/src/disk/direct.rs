@@ -111,11 +111,26 @@ pub fn read(file: impl Borrow<File>, take: impl FnMut(&[u8])) -> io::Result<()> 
 }
 
 pub fn read_in_pieces(file: impl Borrow<File>, bytes: usize, mut take: impl FnMut(&[u8])) -> io::Result<()> {
-    let length = file.borrow().metadata()?.len();
+    read_until(file.borrow(), 0, bytes, |piece| {
+        take(piece);
+        false
+    })
+}
+
+/// Reads pieces of `bytes` from the block at `start` on, until the file ends or one `is_enough`.
+pub fn read_until(
+    file: &File,
+    start: u64,
+    bytes: usize,
+    mut is_enough: impl FnMut(&[u8]) -> bool,
+) -> io::Result<()> {
+    let length = file.metadata()?.len();
     let mut piece = zeroed(bytes.min((length as usize).next_multiple_of(BLOCK_BYTES)));
-    for offset in (0..length).step_by(bytes) {
-        let read = fill(file.borrow(), offset..length, &mut piece)?;
-        take(&piece[..read]);
+    for offset in (start..length).step_by(bytes) {
+        let read = fill(file, offset..length, &mut piece)?;
+        if is_enough(&piece[..read]) {
+            break;
+        }
     }
     Ok(())
 }

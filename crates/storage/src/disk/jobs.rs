@@ -15,9 +15,9 @@ use super::backlog::spill_row;
 use super::digests::Snapshot;
 use super::entry::StoredEntry;
 use super::governor::Purpose;
-use super::log::scrub;
+use super::log::scrub::{self, Extent};
 use super::mend::{Mended, Mender};
-use super::read_back::{self, Findings, Governed, ReadSpeed, Throttle};
+use super::read_back::{self, Findings, Governed, ReadSpeed, SegmentStart, Throttle};
 use super::replica::{Replica, Stamp};
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::suspects::Rechecked;
@@ -360,15 +360,9 @@ impl Jobs {
     pub fn scrub_log(&mut self, segment: u64) {
         self.start(Lane::LogScrub, "ebb-scrub", move |writer| {
             give_way();
-            Report::LogScrubbed(
-                segment,
-                scrub::check(
-                    &writer.table_cache.volume,
-                    segment,
-                    scrub::ReadMirror::Always,
-                    &mut Governed::default(),
-                ),
-            )
+            let volume = &writer.table_cache.volume;
+            let checked = scrub::check(volume, segment, &Extent::Scrub, Vec::new(), &mut Governed::default());
+            Report::LogScrubbed(segment, checked.map(|checked| checked.file_bytes))
         });
     }
 
@@ -381,19 +375,28 @@ impl Jobs {
         });
     }
 
-    pub fn read_segment_back(&mut self, number: u64, was_last: bool, throttle: Arc<Throttle>) {
+    pub fn read_segment_back(
+        &mut self,
+        number: u64,
+        extent: Extent,
+        known: Option<SegmentStart>,
+        throttle: Arc<Throttle>,
+    ) {
         // Taken here, since it may no longer be the last once the thread runs.
         let (began, speed) = (read_back::now(), self.read_speed.clone());
+        let was_last_at = matches!(extent, Extent::ProofOfLast(_)).then_some(began);
+        let (first_began, known) = known.map_or((began, Vec::new()), |start| (start.began, start.bytes));
         self.start(Lane::LogReadBack, "ebb-read-back", move |writer| {
-            let checked = scrub::check(
-                &writer.table_cache.volume,
-                number,
-                scrub::ReadMirror::IfLonger,
-                &mut throttle.pacer(&writer.closing),
-            );
-            let pass = Pass { began, took: read_back::now() - began };
-            checked.iter().for_each(|bytes| speed.note(*bytes, pass));
-            Report::ReadBack(Findings::Segment { number, was_last, pass, checked })
+            let is_whole = was_last_at.is_none() && known.is_empty();
+            let mut pacer = throttle.pacer(&writer.closing);
+            let checked = scrub::check(&writer.table_cache.volume, number, &extent, known, &mut pacer);
+            let took = read_back::now() - began;
+            checked
+                .iter()
+                .filter(|_| is_whole)
+                .for_each(|it| speed.note(it.file_bytes, Pass { began, took }));
+            let pass = Pass { began: first_began, took };
+            Report::ReadBack(Findings::Segment { number, was_last_at, pass, checked })
         });
     }
 

@@ -349,3 +349,25 @@ fn a_segment_that_has_lost_its_end_fails_the_reading_without_a_mirror() {
         home.open(limits).assert_holds(SHARD, 1..=400);
     }
 }
+
+#[test]
+fn a_second_reading_of_the_last_segment_finds_damage_in_what_is_new_or_anywhere_for_a_new_exclusion() {
+    for (first_exclusion, spoilt) in [(EXCLUSION, 601), (EXCLUSION, 1200), (Exclusion(0), 5)] {
+        let home = Home::in_memory();
+        let mut running = open(&home);
+        // Small pieces, so that a reading can end too soon.
+        running.store.pace_read_back(None, 0.01);
+        running.write(SHARD, 1..=600);
+        while !running.store.is_on_disk(OTHER, first_exclusion) {
+            running.store.maintain();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        running.write(SHARD, 601..=1200);
+        let log = home.files("log").remove(0);
+        let copies = memchr::memmem::find_iter(&fs::read(&log).unwrap(), numbered(spoilt).encoded())
+            .collect::<Vec<_>>();
+        copies.into_iter().for_each(|offset| flip_two_bits(&log, offset));
+        assert!(running.vouches(SHARD));
+        assert!(!home.files("table").is_empty(), "it vouched with entry {spoilt} damaged");
+    }
+}

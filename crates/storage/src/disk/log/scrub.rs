@@ -3,12 +3,16 @@
 //! Otherwise only a start reads the log, and on a quiet member it may be the only place of a write for good.
 
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
+use ebb_files::BLOCK_BYTES;
 use ebb_files::log::Scan;
 
 use super::frame::salt;
 use super::reading::Frames;
 use super::record;
+use super::segments::Syncs;
 use crate::disk::jobs::Lane;
 use crate::disk::read_back::Pacer;
 use crate::disk::volume::{Kind, Volume};
@@ -32,15 +36,30 @@ impl LogScrub {
     }
 }
 
-/// A mirror that is read is also written out, which most never are. So a proof reads it only where a start would.
-#[derive(Clone, Copy, PartialEq)]
-pub enum ReadMirror {
-    Always,
-    IfLonger,
+/// What a check is for, and so what it may leave unread.
+pub enum Extent {
+    Scrub,
+    /// A mirror that is read is also written out, which most never are. So a proof reads it only where a start would.
+    Proof,
+    /// The same for the segment that is being written. Beyond its last sync, the file has only what an older one left.
+    ProofOfLast(Arc<Syncs>),
 }
 
-fn read_from_device(volume: &Volume, kind: Kind, number: u64, pacer: &mut impl Pacer) -> io::Result<Vec<u8>> {
-    let (path, mut bytes) = (volume.path(kind, number), Vec::new());
+pub struct Checked {
+    pub file_bytes: u64,
+    /// The start of the segment, up to the blocks that its writer may yet change.
+    pub settled: Vec<u8>,
+}
+
+/// Adds the rest of the file to `bytes`, or stops at the piece that `is_enough`.
+fn read_from_device(
+    volume: &Volume,
+    (kind, number): (Kind, u64),
+    mut bytes: Vec<u8>,
+    is_enough: impl Fn(&[u8]) -> bool,
+    pacer: &mut impl Pacer,
+) -> io::Result<Vec<u8>> {
+    let path = volume.path(kind, number);
     let file = match kind {
         // A direct read would hold up the log's thread until the dirty pages were written.
         Kind::Mirror => direct::open_for_small_reads(&path)
@@ -50,11 +69,14 @@ fn read_from_device(volume: &Volume, kind: Kind, number: u64, pacer: &mut impl P
     match file {
         Err(error) if error.kind() == io::ErrorKind::NotFound && kind != Kind::Segment => {}
         file => {
-            let file = file?;
-            let length = file.metadata()?.len() as usize;
-            pacer.wait_for_disk(length as u64);
-            bytes.reserve(length);
-            direct::read_in_pieces(file, pacer.piece_bytes(), |piece| bytes.extend_from_slice(piece))?;
+            let (file, start) = (file?, bytes.len() as u64);
+            let left = file.metadata()?.len().saturating_sub(start);
+            pacer.wait_for_disk(left);
+            bytes.reserve_exact(left as usize);
+            direct::read_until(&file, start, pacer.piece_bytes(), |piece| {
+                bytes.extend_from_slice(piece);
+                is_enough(piece)
+            })?;
             pacer.leave_disk();
         }
     }
@@ -62,67 +84,98 @@ fn read_from_device(volume: &Volume, kind: Kind, number: u64, pacer: &mut impl P
 }
 
 /// A file that lacks a frame, as the device has it, and about where.
-fn find_gap(
+type Gap = (Kind, u64);
+
+/// Takes and returns what is [settled](Checked::settled).
+fn look_for_gap(
     volume: &Volume,
     number: u64,
-    read_mirror: ReadMirror,
+    extent: &Extent,
+    settled: Vec<u8>,
     pacer: &mut impl Pacer,
-) -> io::Result<Option<(Kind, u64)>> {
+) -> io::Result<Result<Vec<u8>, Gap>> {
     let salt = salt(volume.first_disk_id, number);
     // Taken first, so that the segment is sure to have had all of it.
     let mirrored = volume.path(Kind::Mirror, number).metadata().map_or(0, |file| file.len() as usize);
     let last_frame = volume.last_frames().get(&number).copied().unwrap_or(0);
-    let bytes = read_from_device(volume, Kind::Segment, number, pacer)?;
+    let last_sync = match extent {
+        Extent::ProofOfLast(syncs) => Some(syncs.count.load(Ordering::Relaxed).max(1)),
+        Extent::Scrub | Extent::Proof => None,
+    };
+    // A trailer may lie a block ahead of its frame, so one in a piece's last block is no end.
+    let is_enough = |piece: &[u8]| {
+        let piece = &piece[..piece.len().saturating_sub(BLOCK_BYTES)];
+        last_sync.is_some_and(|last| Scan::of(salt, piece).synced >= last)
+    };
+    let mut bytes = read_from_device(volume, (Kind::Segment, number), settled, is_enough, pacer)?;
+    let mut read_whole = |kind| read_from_device(volume, (kind, number), Vec::new(), |_| false, pacer);
     let scan = Scan::of(salt, &bytes);
     let frames = Frames::of(volume, number, &scan, &bytes);
     let is_short = frames.sound.is_empty() || frames.last() < last_frame;
     if let Some(gap) = frames.first_gap().or(is_short.then(|| frames.last())) {
-        return Ok(Some((Kind::Segment, gap)));
+        return Ok(Err((Kind::Segment, gap)));
     }
     let lacks = |copy: &Scan, frame: u64| copy.frames.binary_search_by_key(&frame, |it| it.number).is_err();
 
-    let manifest = Scan::of(salt, &read_from_device(volume, Kind::Manifest, number, pacer)?);
+    let manifest = Scan::of(salt, &read_whole(Kind::Manifest)?);
     let mut unsaved =
         frames.sound.iter().filter(|it| it.number <= manifest.synced && lacks(&manifest, it.number));
     if let Some(frame) =
         unsaved.find(|it| record::decode(&bytes[it.records.clone()]).flatten().any(|it| it.is_local()))
     {
-        return Ok(Some((Kind::Manifest, frame.number)));
+        return Ok(Err((Kind::Manifest, frame.number)));
     }
-    drop(bytes);
+    // The open block has two places.
+    let blocks = scan.frames.iter().map(|frame| frame.bytes.end / BLOCK_BYTES).max().unwrap_or(0);
+    let settled = if last_sync.is_some() { blocks.saturating_sub(2) * BLOCK_BYTES } else { 0 };
+    bytes.truncate(settled);
+    bytes.shrink_to_fit();
 
-    if read_mirror == ReadMirror::IfLonger && mirrored <= scan.frames.iter().map(|it| it.bytes.len()).sum() {
-        return Ok(None);
+    if !matches!(extent, Extent::Scrub) && mirrored <= scan.frames.iter().map(|it| it.bytes.len()).sum() {
+        return Ok(Ok(bytes));
     }
-    let mut bytes = read_from_device(volume, Kind::Mirror, number, pacer)?;
-    bytes.truncate(mirrored);
-    let (mirror, mut end) = (Scan::of(salt, &bytes), 0);
+    let mut copy = read_whole(Kind::Mirror)?;
+    copy.truncate(mirrored);
+    let (mirror, mut end) = (Scan::of(salt, &copy), 0);
     let mut due = scan.frames.iter().take_while(|frame| {
         end += frame.bytes.len();
-        end <= bytes.len()
+        end <= copy.len()
     });
     let in_segment = mirror.frames.last().filter(|last| lacks(&scan, last.number));
     let in_mirror = due.find(|frame| lacks(&mirror, frame.number)).map(|frame| (Kind::Mirror, frame.number));
-    Ok(in_segment.map(|frame| (Kind::Segment, frame.number)).or(in_mirror))
+    Ok(in_segment.map(|frame| (Kind::Segment, frame.number)).or(in_mirror).map_or(Ok(bytes), Err))
 }
 
-/// Checks a segment, and the identity without which it can't be read. Returns the bytes that the segment has.
+/// Checks a segment, and the identity without which it can't be read. What an earlier check found `settled` isn't read
+/// again, unless there is a gap.
 pub fn check(
     volume: &Volume,
     number: u64,
-    read_mirror: ReadMirror,
+    extent: &Extent,
+    mut settled: Vec<u8>,
     pacer: &mut impl Pacer,
-) -> io::Result<u64> {
+) -> io::Result<Checked> {
     let mut earlier = None;
-    // A read that a write overtakes shows a gap too, but not twice in one place.
-    while let Some((kind, gap)) = find_gap(volume, number, read_mirror, pacer)? {
-        if earlier.replace((kind, gap)) == Some((kind, gap)) {
-            let path = volume.path(kind, number);
-            return Err(io::Error::other(format!("{} fails a checksum near frame {gap}", path.display())));
+    loop {
+        match look_for_gap(volume, number, extent, std::mem::take(&mut settled), pacer)? {
+            Ok(settled) => {
+                volume.check_identity()?;
+                return Ok(Checked {
+                    file_bytes: volume.path(Kind::Segment, number).metadata()?.len(),
+                    settled,
+                });
+            }
+            // A read that a write overtakes shows a gap too, but not twice in one place.
+            Err(gap) if earlier.replace(gap) != Some(gap) => {}
+            Err((kind, frame)) => {
+                let path = volume.path(kind, number);
+                return Err(io::Error::other(format!(
+                    "{} fails a checksum near frame {frame}",
+                    path.display()
+                )));
+            }
         }
     }
-    volume.check_identity()?;
-    Ok(volume.path(Kind::Segment, number).metadata()?.len())
 }
 
 impl DiskStore {

@@ -3,7 +3,8 @@
 //! A new table is read as it is written, and a comparison reads all of a replica's. Tables never change, so the others are
 //! read beside the drain, at a speed that ends with it. So are the log's full segments, in its last seconds, and the rest
 //! once a proof asks. The log never stops growing, so it is read as far as it reached at each replica's first request in its
-//! present epoch. No leaver is in that epoch, so none has what the shard logs later.
+//! present epoch. No leaver is in that epoch, so none has what the shard logs later. Requests come one after another, so
+//! each reading of the last segment goes on from where the one before ended.
 
 mod saved;
 mod seats;
@@ -27,6 +28,7 @@ use self::seats::Seats;
 pub use self::speed::ReadSpeed;
 pub use self::throttle::{Governed, Pacer, Throttle};
 use super::jobs::Lane;
+use super::log::scrub::{Checked, Extent};
 use super::replica::Replica;
 use super::table::{BadTable, Table};
 use super::volume::is_io_error;
@@ -53,7 +55,15 @@ enum File {
 
 pub enum Findings {
     Tables(Vec<(u64, Result<Pass, BadTable>)>),
-    Segment { number: u64, was_last: bool, pass: Pass, checked: io::Result<u64> },
+    Segment { number: u64, was_last_at: Option<Time>, pass: Pass, checked: io::Result<Checked> },
+}
+
+/// What has been read of a segment that was still being written, and won't change.
+pub struct SegmentStart {
+    segment: u64,
+    /// When its first bytes were read, which dates any pass that builds on it.
+    pub began: Time,
+    pub bytes: Vec<u8>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -90,6 +100,7 @@ pub struct ReadBack {
     /// When the latest pass over the log's last segment began.
     log_end_read: Time,
     awaits_log_end: bool,
+    segment_start: Option<SegmentStart>,
 }
 
 /// All of a host's processes share this clock, and it runs through a suspend.
@@ -114,6 +125,7 @@ impl ReadBack {
             first_asked: BTreeMap::new(),
             log_end_read: Time::ZERO,
             awaits_log_end: false,
+            segment_start: None,
         }
     }
 
@@ -131,6 +143,7 @@ impl ReadBack {
     }
 
     pub fn note_log_damage(&mut self, segment: u64, error: &io::Error) {
+        self.segment_start = None;
         match is_io_error(error) {
             true => self.note_io_error(),
             false => self.retain(|file| *file != File::Segment(segment)),
@@ -154,15 +167,14 @@ impl DiskStore {
 
     /// Due a few times a second. `pace` is the share of its copies that the member may run.
     pub fn pace_read_back(&mut self, drain_left: Option<Duration>, pace: f64) {
-        let ReadBack { first_asked, passes, .. } = &mut self.read_back;
+        let ReadBack { first_asked, passes, segment_start, .. } = &mut self.read_back;
         let now = now();
+        segment_start.take_if(|start| now > start.began + LOG_HORIZON);
         first_asked.retain(|_, asked| passes.is_recent(asked.at, now));
         (self.read_back.drain_left, self.read_back.pace) = (drain_left, pace);
         self.read_back.unscheduled.set(pace, 0, Duration::ZERO);
         self.read_tables_back();
-        if drain_left.is_some_and(|left| !left.is_zero() && left <= LOG_HORIZON) {
-            self.read_full_segments_back();
-        }
+        self.read_full_segments_back();
     }
 
     /// Counts the readings that a replica's tables have had as they were written or compared.
@@ -193,11 +205,14 @@ impl DiskStore {
 
     /// They change no more than tables do, so the proof need wait only for the last.
     fn read_full_segments_back(&mut self) {
-        let ReadBack { order, passes, awaited_segments, .. } = &mut self.read_back;
+        let ReadBack { order, passes, awaited_segments, drain_left, .. } = &mut self.read_back;
+        if drain_left.is_none_or(|left| left.is_zero() || left > LOG_HORIZON) {
+            return;
+        }
         let exclusions = BTreeSet::from_iter(order.shards.values().copied());
         let is_unread =
             |segment: &u64| exclusions.iter().any(|it| !passes.follows(&File::Segment(*segment), *it));
-        awaited_segments.extend((self.oldest_pinned_segment..self.synced_segment).rfind(is_unread));
+        awaited_segments.extend((self.oldest_pinned_segment..self.synced_segment).filter(is_unread));
         self.read_log_back();
     }
 
@@ -320,12 +335,22 @@ impl DiskStore {
         if !self.jobs.has_room(Lane::LogReadBack) {
             return;
         }
-        // The last segment goes last, so that one reading serves all the shards that have asked by then.
-        if let Some(segment) = self.read_back.awaited_segments.first() {
-            self.jobs.read_segment_back(*segment, false, self.read_back.throttle.clone());
-        } else if std::mem::take(&mut self.read_back.awaits_log_end) {
-            self.jobs.read_segment_back(self.synced_segment, true, self.read_back.throttle.clone());
-        }
+        let read_back = &mut self.read_back;
+        read_back.awaited_segments.retain(|segment| *segment >= self.oldest_pinned_segment);
+        // The oldest may be retired before their turn. The last goes last, to serve all the shards that have asked by then.
+        let (segment, extent) = match read_back.awaited_segments.last() {
+            Some(full) => (*full, Extent::Proof),
+            None if std::mem::take(&mut read_back.awaits_log_end) => {
+                (self.synced_segment, Extent::ProofOfLast(self.syncs.clone()))
+            }
+            None => return,
+        };
+        let known = read_back.segment_start.take_if(|start| start.segment == segment).filter(|start| {
+            start.began > read_back.last_io_error
+                && now() <= start.began + LOG_HORIZON
+                && read_back.passes.follows_every_exclusion(start.began)
+        });
+        self.jobs.read_segment_back(segment, extent, known, read_back.throttle.clone());
     }
 
     pub(super) fn finish_reading_back(&mut self, findings: Findings) {
@@ -341,14 +366,21 @@ impl DiskStore {
                 }
                 self.read_tables_back();
             }
-            Findings::Segment { number, was_last, pass, checked } => {
-                match &checked {
-                    Ok(_) if pass.began <= read_back.last_io_error => {}
-                    Ok(_) if was_last => read_back.log_end_read = pass.began,
-                    Ok(_) => read_back.passes.add(File::Segment(number), pass),
-                    Err(error) => read_back.note_log_damage(number, error),
-                }
-                read_back.awaited_segments.retain(|segment| *segment != number || was_last);
+            Findings::Segment { number, was_last_at, pass, checked } => {
+                let checked = checked.inspect_err(|error| read_back.note_log_damage(number, error));
+                let checked = checked.map(|Checked { file_bytes, settled }| {
+                    match was_last_at {
+                        _ if pass.began <= read_back.last_io_error => {}
+                        Some(time) => {
+                            read_back.log_end_read = time;
+                            read_back.segment_start =
+                                Some(SegmentStart { segment: number, began: pass.began, bytes: settled });
+                        }
+                        None => read_back.passes.add(File::Segment(number), pass),
+                    }
+                    file_bytes
+                });
+                read_back.awaited_segments.retain(|segment| *segment != number || was_last_at.is_some());
                 self.finish_log_scrub(number, checked);
                 self.read_log_back();
             }
