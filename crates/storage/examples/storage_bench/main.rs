@@ -1,6 +1,7 @@
 //! Measures the store without the rest of a cluster: `cargo run --release -p ebb-storage --example
 //! storage_bench -- --help`.
 
+mod cold;
 mod drain;
 mod measure;
 mod member;
@@ -21,6 +22,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Work {
+    /// Reads from a store that has just started, with none of its tables in the kernel's cache.
+    Cold(cold::Settings),
     /// Many stores on one disk take writes, while some send all their shards to the others.
     Drain(drain::Settings),
     /// The processor time that one row costs in a write, a flush, a merge and each kind of read.
@@ -33,6 +36,7 @@ fn main() {
     let marks = tempfile::tempdir_in("/dev/shm").expect("/dev/shm takes files");
     let place = member::Place { volumes: folder.path(), marks: marks.path() };
     match arguments.work {
+        Work::Cold(settings) => cold::run(place, &settings),
         Work::Drain(settings) => drain::run(place, &settings),
         Work::Rows(settings) => rows::run(place, &settings),
     }

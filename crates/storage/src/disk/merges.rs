@@ -91,8 +91,7 @@ impl DiskStore {
     pub(super) fn merge_policy(&self) -> MergePolicy {
         let (space, window) = (self.summaries.space, self.limits.window_bytes);
         let is_deferring = self.housekeeping.defers_merges && self.housekeeping.kept_compact.is_empty();
-        let is_crowded =
-            self.sync_cycle >= CROWDED_SYNC_CYCLE;
+        let is_crowded = self.sync_cycle >= CROWDED_SYNC_CYCLE;
         MergePolicy {
             is_deferring,
             tolerated_runs: match (is_deferring, is_crowded) {

@@ -164,7 +164,7 @@ impl DiskStore {
     /// For an event loop: from now on, no read waits for the disk.
     pub fn read_in_background(&mut self) {
         self.set_blocking(false);
-        self.open_tables_ahead();
+        self.preload_tables();
     }
 
     /// Also returns whether all that was read is known to be durable.

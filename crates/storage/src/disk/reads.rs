@@ -19,15 +19,11 @@ use super::entry::StoredEntry;
 use super::readers::{Read, Readers};
 use super::table::{BadTable, TableKey};
 use super::tree::{Tree, memtable_rows, newest_rows, newest_value};
-use super::volume::{Kind, spawn};
-use super::{DiskStore, backlog, open_tables};
+use super::volume::Kind;
+use super::{DiskStore, backlog};
 use crate::memtable;
 use crate::row::Row;
 use crate::rules;
-
-const OPENERS: usize = 4;
-/// Each thread opens at least this many tables, so that a few tables need only one.
-const TABLES_FOR_AN_OPENER: usize = 128;
 
 /// All that a result depends on, besides the files. A split changes a shard's `end`, and leaves it the same files.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -130,18 +126,6 @@ impl Tree {
 }
 
 impl DiskStore {
-    /// Opening a table takes several reads from the disk, and a key's way leads through a dozen tables.
-    pub(super) fn open_tables_ahead(&self) {
-        let sound = self.replicas.values().filter(|replica| !replica.treeless);
-        let tables = sound.flat_map(|replica| replica.tree.tables()).take(open_tables::most());
-        let tables: Vec<_> = tables.map(Arc::downgrade).collect();
-        for share in
-            tables.chunks(tables.len().div_ceil(OPENERS).max(TABLES_FOR_AN_OPENER)).map(<[_]>::to_vec)
-        {
-            spawn("ebb-open", move || share.iter().filter_map(Weak::upgrade).for_each(|it| drop(it.open())));
-        }
-    }
-
     pub(super) fn read<T>(
         &mut self,
         shard: ShardId,

@@ -10,13 +10,15 @@ mod footer;
 pub mod label;
 mod meta;
 mod parity;
+mod preload;
 mod repair;
+mod sample;
 mod scan;
 pub mod unindexed;
 mod writer;
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -28,7 +30,7 @@ use ebb_protocol::value::Value;
 use itertools::Itertools;
 use lsm_tree::table::block::decoder::ParsedItem;
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
-use lsm_tree::table::{Block, DataBlock, IndexBlock};
+use lsm_tree::table::{Block, DataBlock};
 use lsm_tree::{Checksum, CompressionType, DescriptorTable, InternalValue, SeqNo, Slice, ValueType};
 use rustix::io::Errno;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -51,11 +53,11 @@ const RANK_BYTES: usize = 8;
 /// A table names each key once, so a row's sequence number is free to say whether a header precedes its value.
 const BARE: SeqNo = 0;
 const WITH_HEADER: SeqNo = 1;
+/// With a header too. The row ends a block that a long key has stretched, and the index repeats this number.
+const ENDS_A_STRETCHED_BLOCK: SeqNo = 2;
 const BLOCK_BYTES: usize = 4096;
 /// A value of this size gets a block of its own, so that its neighbours are read without it.
 const LARGE_VALUE_BYTES: usize = 64 << 10;
-/// How many evenly spaced bytes of a table stand for it in estimates.
-const SAMPLED_BYTES: u64 = 128;
 const SCAN_BYTES: u64 = 256 << 10;
 const NEW_TABLE_PIECE_BYTES: usize = 1 << 20;
 
@@ -266,42 +268,6 @@ impl Table {
         failure.into_iter().chain(rows.flatten_ok())
     }
 
-    /// The ranks of rows that each stand for an equal part of the table's bytes, so a large row comes several times.
-    ///
-    /// A block ends with the row that fills it, so the index has picked rows by their size already.
-    pub fn sample_by_size(&self) -> Result<&[u64], BadTable> {
-        if let Some(ranks) = self.sample.get() {
-            return Ok(ranks);
-        }
-        let table = self.open()?;
-        let index = table.regions.index.unwrap_or(table.regions.tli);
-        let read = || {
-            let mut file = open_for_small_reads(&self.path())?;
-            file.seek(SeekFrom::Start(*index.offset()))?;
-            let mut blocks = BufReader::with_capacity(SCAN_BYTES as usize, file.take(index.size().into()));
-            let count = SAMPLED_BYTES.min(table.metadata.data_block_count * 4);
-            let (step, mut ranks) = ((*index.offset()).div_ceil(count.max(1)), Vec::new());
-            while !blocks.fill_buf()?.is_empty() {
-                let block = IndexBlock::new(Block::from_reader(&mut blocks, CompressionType::None)?);
-                for handle in block.iter().map(|item| item.materialize(block.as_slice())) {
-                    let passed = (*handle.offset() + u64::from(handle.size()) + step / 2) / step;
-                    ranks.resize(passed as usize, bytes::Buf::get_u64(&mut &handle.end_key()[..]));
-                }
-            }
-            Ok(ranks)
-        };
-        let ranks = read().map_err(|error| self.bad(to_io(error)))?;
-        Ok(self.sample.get_or_init(|| ranks.into()))
-    }
-
-    /// How many bytes the rows of these ranks may take. It reads nothing, so that is all of them until there is a sample.
-    pub fn most_bytes_of(&self, is_meant: impl Fn(u64) -> bool) -> u64 {
-        self.sample.get().map_or(self.meta.bytes, |ranks| {
-            let meant = ranks.iter().filter(|rank| is_meant(**rank)).count();
-            self.meta.bytes * meant as u64 / ranks.len().max(1) as u64
-        })
-    }
-
     pub fn open(&self) -> Result<lsm_tree::Table, BadTable> {
         self.opened().map(|open| open.table)
     }
@@ -341,6 +307,7 @@ impl Table {
     }
 
     fn open_file(&self) -> Result<OpenTable, BadTable> {
+        self.load_end();
         let file = self.file_with_sound_tail()?;
         let checksum = Checksum::from_raw(self.meta.checksum);
         let (blocks, files) = (self.table_cache.blocks.clone(), Some(self.table_cache.files.clone()));
@@ -502,15 +469,18 @@ fn ranked(rank: u64, key: &[u8]) -> Vec<u8> {
     [&rank.to_be_bytes(), key].concat()
 }
 
-fn to_item(Row { rank, key, value, .. }: Row) -> InternalValue {
+fn to_item(Row { rank, key, value, .. }: Row, ends_a_stretched_block: bool) -> InternalValue {
     let (stored, form, kind) = match value {
         None => (Bytes::new(), BARE, ValueType::Tombstone),
-        Some(value) if value.has_default_header() => (value.bytes, BARE, ValueType::Value),
+        Some(value) if value.has_default_header() && !ends_a_stretched_block => {
+            (value.bytes, BARE, ValueType::Value)
+        }
         Some(Value { header, bytes }) => {
             let header = postcard::to_stdvec(&header).expect("memory takes any header");
             ([&header[..], &bytes].concat().into(), WITH_HEADER, ValueType::Value)
         }
     };
+    let form = if ends_a_stretched_block { ENDS_A_STRETCHED_BLOCK } else { form };
     InternalValue::from_components(ranked(rank, &key), stored, form, kind)
 }
 
@@ -559,7 +529,7 @@ fn to_io(error: lsm_tree::Error) -> io::Error {
 ebb_pins::pin! {
     "rows": {
         let header = ebb_protocol::value::Header { deadline: 1.try_into().ok(), ..Default::default() };
-        let item = |value| to_item(Row::new(2, "key".into(), value));
+        let item = |value| to_item(Row::new(2, "key".into(), value), false);
         let items = [None, Some("value".into()), Some(Value { header, bytes: "value".into() })].map(item);
         items.map(|it| [&it.key.user_key[..], &[it.key.seqno as u8], &it.value].concat()).concat()
     };

@@ -103,3 +103,25 @@ fn pages_that_were_read_before_a_split_end_with_their_shard() {
     assert!(!rows.is_empty() && rows.iter().all(|((rank, _), _)| ranks.contains(rank)));
     assert_eq!((keys.keys.len(), keys.next_rank), (rows.len(), None));
 }
+
+#[test]
+fn a_cold_start_loads_the_filters_unasked() {
+    const KEYS: u64 = 20_000;
+    let home = Home::new();
+    let mut running = home.open(Default::default());
+    running.write(SHARD, 1..=KEYS);
+    running.flush(SHARD, KEYS);
+    drop(running);
+    let mut running = home.open(Default::default());
+    for table in home.files("table") {
+        let table = std::fs::File::open(table).unwrap();
+        rustix::fs::fadvise(table, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
+    running.store.read_in_background();
+    // No pending read is ever started. The few keys that pass the filter need a block of rows.
+    let mut answered = || {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        (0..1000).filter(|key| running.store.get(SHARD, format!("absent {key}").as_bytes()).is_ok()).count()
+    };
+    assert!((0..6000).any(|_| answered() > 900));
+}

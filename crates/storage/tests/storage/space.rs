@@ -155,17 +155,17 @@ fn a_little_garbage_is_merged_only_once_writes_pause() {
 
 #[test]
 fn long_keys_and_long_runs_are_read_back_from_tables_with_coarse_indexes() {
-    let key = |index: u64| format!("{index:0>0$}", if index.is_multiple_of(2) { 16 << 10 } else { 8 });
+    let key = |index: u64| format!("{index:0>0$}", if index.is_multiple_of(100) { 8 } else { 16 << 10 });
     let home = Home::in_memory();
-    let limits = Limits { window_bytes: 24 << 20, ..Limits::default() };
+    let limits = Limits { window_bytes: 96 << 20, ..Limits::default() };
     let mut running = home.open(limits);
     running.store.hold_log(SHARD, false);
     let entry = |index| put(at(1, index), key(index), Some(index.to_string().into()));
-    running.store.append(SHARD, &(1..=2000).map(entry).collect::<Vec<_>>());
+    running.store.append(SHARD, &(1..=4000).map(entry).collect::<Vec<_>>());
     running.store.commit(SHARD, u64::MAX);
     running.until(|store| store.usage(SHARD).backlog_bytes == 0);
     assert!(home.files("table").len() > 1, "a table ends once its index is large");
-    for index in 1..=2000 {
+    for index in 1..=4000 {
         assert_eq!(running.store.get(SHARD, key(index).as_bytes()).unwrap(), Some(index.to_string().into()));
     }
 }
@@ -430,4 +430,64 @@ fn garbage_does_not_gather_where_room_is_short() {
         running.until(|store| store.usage(SHARD).backlog_bytes < ROOM);
         running.eventually(|| bytes_in(&home, "table") < 3 * ROOM / 2);
     }
+}
+
+/// A tenth of the keys are long, and hold nearly all of the bytes.
+fn some_long_keys(is_wanted: impl Fn(bool) -> bool) -> impl Iterator<Item = String> {
+    let long = |index| noise(index, 16_000).iter().map(|byte| char::from(b'0' + byte % 64)).collect();
+    let wanted = (1..=2000u64).filter(move |index| is_wanted(index.is_multiple_of(10)));
+    wanted.map(move |index| if index.is_multiple_of(10) { long(index) } else { index.to_string() })
+}
+
+fn add_a_table(running: &mut Running, keys: impl Iterator<Item = String>, value: Option<&'static str>) {
+    let first = running.store.state(SHARD).log.last().index + 1;
+    let entry = |(key, index)| put(at(1, index), key, value.map(Into::into));
+    running.store.hold_log(SHARD, false);
+    running.store.append(SHARD, &Vec::from_iter(keys.zip(first..).map(entry)));
+    running.store.commit(SHARD, u64::MAX);
+    running.flush(SHARD, running.store.state(SHARD).committed);
+}
+
+#[test]
+fn a_few_long_keys_stay_out_of_the_index() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits::default());
+    add_a_table(&mut running, some_long_keys(|_| true), Some("1"));
+    assert!(bytes_in(&home, "table") < 200 * 16_000 * 11 / 10, "{} bytes", bytes_in(&home, "table"));
+    for key in some_long_keys(|_| true) {
+        assert_eq!(running.store.get(SHARD, key.as_bytes()).unwrap(), Some("1".into()));
+    }
+}
+
+#[test]
+fn long_keys_do_not_count_as_garbage_when_their_neighbours_are_replaced() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits::default());
+    add_a_table(&mut running, some_long_keys(|_| true), Some("1"));
+    add_a_table(&mut running, some_long_keys(|is_long| !is_long), Some("2"));
+    running.store.maintain();
+    assert_eq!(home.files("table").len(), 2);
+    assert!(running.store.vitals().garbage_bytes < 200 * 16_000 / 10);
+}
+
+#[test]
+fn long_keys_that_are_deleted_among_short_ones_give_their_space_back() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits::default());
+    add_a_table(&mut running, some_long_keys(|_| true), Some("1"));
+    add_a_table(&mut running, some_long_keys(|is_long| is_long), None);
+    running.eventually(|| bytes_in(&home, "table") < 100_000);
+}
+
+#[test]
+fn a_crowded_disk_is_spared_the_merges_of_a_tree_with_few_runs() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits::default());
+    running.store.sync_cycle = Duration::from_millis(7);
+    let mut add_a_run = |run: u32| add_a_table(&mut running, [run.to_string()].into_iter(), Some("1"));
+    (0..15).for_each(&mut add_a_run);
+    let tables = home.files("table");
+    assert_eq!(tables.len(), 15);
+    add_a_run(15);
+    running.eventually(|| tables.iter().all(|table| !table.exists()));
 }

@@ -35,7 +35,7 @@ pub fn read_block(file: &File, handle: BlockHandle) -> Option<Block> {
     Block::from_reader(&mut &bytes[..], compression).ok()
 }
 
-fn read_rows(file: &File, handle: BlockHandle) -> Option<Vec<Row>> {
+pub(super) fn read_rows(file: &File, handle: BlockHandle) -> Option<Vec<Row>> {
     let block = DataBlock::new(read_block(file, handle)?);
     block.iter().map(|item| to_row(detach_item(item.materialize(block.as_slice()))).ok()).collect()
 }

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use ebb_protocol::format::Feature;
-use lsm_tree::{CompressionType, InternalValue};
+use lsm_tree::CompressionType;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::footer::Tail;
@@ -20,6 +20,13 @@ use crate::row::Row;
 
 /// A table's index and filter stay in memory until it is finished, so it ends once they are about this large.
 const MAX_INDEX_BYTES: usize = 6 << 20;
+/// The index repeats each block's last key. So a block is *stretched* past a row unless it is this many times as long as
+/// the row's key, and mostly ends with a short one.
+const BLOCK_BYTES_PER_KEY_BYTE: usize = 8;
+/// The most that `lsm-tree` allows, so that only this writer ends blocks.
+const ENDLESS_BLOCK_BYTES: u32 = 4 << 20;
+/// What the index takes for a block, besides the key.
+const HANDLE_BYTES: usize = 24;
 
 /// Writes sorted rows as tables of bounded size, never splitting one rank.
 pub struct TableWriter {
@@ -36,12 +43,17 @@ pub struct TableWriter {
 struct Unfinished {
     writer: lsm_tree::table::Writer,
     /// The latest row. Whether it ends its block depends on the next.
-    held: Option<InternalValue>,
+    held: Option<Row>,
+    /// Of the block's rows before that one.
+    block_bytes: usize,
+    blocks: usize,
+    is_in_long_run: bool,
     file: File,
     table: Table,
     last_rank: u64,
     written_behind: u64,
     index_bytes: usize,
+    filter_bytes: usize,
     deadlines: Sampler,
 }
 
@@ -70,7 +82,8 @@ impl TableWriter {
 
     pub fn push(&mut self, row: Row) -> io::Result<()> {
         let is_full = |open: &Unfinished| {
-            open.table.meta.bytes >= self.table_cache.table_bytes || open.index_bytes >= MAX_INDEX_BYTES
+            open.table.meta.bytes >= self.table_cache.table_bytes
+                || open.index_bytes + open.filter_bytes >= MAX_INDEX_BYTES
         };
         if self.current.as_ref().is_some_and(|open| is_full(open) && open.last_rank != row.rank) {
             self.has_filled_a_table = true;
@@ -80,7 +93,7 @@ impl TableWriter {
         if crossed.is_some() {
             self.finish_table(crossed)?;
         }
-        if row.value.as_ref().is_some_and(|value| value.size() >= LARGE_VALUE_BYTES) {
+        if self.current.as_ref().is_some_and(|open| open.ends_block_before(&row)) {
             self.current = self.current.take().map(Unfinished::end_block).transpose()?;
         }
         let open = match &mut self.current {
@@ -89,7 +102,7 @@ impl TableWriter {
         };
         // The table before it is taken to reach this far.
         open.table.meta.first_rank = crossed.unwrap_or(open.table.meta.first_rank);
-        open.index_bytes += index_bytes(&row);
+        open.filter_bytes += 1;
         open.deadlines.add(&row);
         let meta = &mut open.table.meta;
         if !row.is_receipt() {
@@ -98,8 +111,9 @@ impl TableWriter {
         }
         meta.bytes += RANK_BYTES as u64 + row.bytes();
         open.last_rank = row.rank;
-        if let Some(previous) = open.held.replace(to_item(row)) {
-            open.writer.write(previous).map_err(to_io)?;
+        if let Some(previous) = open.held.replace(row) {
+            open.block_bytes += stored_bytes(&previous);
+            open.writer.write(to_item(previous, false)).map_err(to_io)?;
         }
         if meta.bytes >= open.written_behind + WRITE_BEHIND_BYTES {
             open.written_behind = meta.bytes;
@@ -160,27 +174,47 @@ fn add_parity(file: &File, label: &[u8], hash: u128, meta: &mut TableMeta) -> io
     Ok(hasher.digest128())
 }
 
-/// About what a row adds to the filter, and to the index, which has a key for each block.
-fn index_bytes(row: &Row) -> usize {
-    1 + (row.key.len() + 24) * (RANK_BYTES + row.bytes() as usize).min(BLOCK_BYTES) / BLOCK_BYTES
+pub(super) fn stored_bytes(row: &Row) -> usize {
+    RANK_BYTES + row.bytes() as usize
 }
 
-/// An open table keeps a key in memory for each part of its index and filter. So the parts are larger in a
-/// run of several tables, and with long keys.
-fn index_part_bytes(first: &Row, is_in_long_run: bool) -> u32 {
-    let blocks = (1 + first.key.len() / 128) * if is_in_long_run { 4 } else { 1 };
-    (blocks.min(64) * BLOCK_BYTES) as u32
+fn is_large(row: &Row) -> bool {
+    row.value.as_ref().is_some_and(|value| value.size() >= LARGE_VALUE_BYTES)
 }
 
 impl Unfinished {
+    fn ends_block_before(&self, next: &Row) -> bool {
+        self.held.as_ref().is_some_and(|last| {
+            let least = BLOCK_BYTES.max(last.key.len() * BLOCK_BYTES_PER_KEY_BYTE);
+            // The short rows are then read without it.
+            let precedes_a_long_key = least == BLOCK_BYTES && next.key.len() >= BLOCK_BYTES;
+            is_large(last)
+                || is_large(next)
+                || precedes_a_long_key
+                || self.block_bytes + stored_bytes(last) >= least
+        })
+    }
+
     /// `lsm-tree` ends a block only after a row that fills it.
     fn end_block(mut self) -> io::Result<Self> {
         if let Some(last) = self.held.take() {
-            self.writer = self.writer.use_data_block_size(0);
-            self.writer.write(last).map_err(to_io)?;
-            self.writer = self.writer.use_data_block_size(BLOCK_BYTES as u32);
+            (self.blocks, self.index_bytes) =
+                (self.blocks + 1, self.index_bytes + last.key.len() + HANDLE_BYTES);
+            let is_stretched = std::mem::take(&mut self.block_bytes) >= BLOCK_BYTES;
+            let part_bytes = self.index_part_bytes();
+            self.writer = self.writer.use_meta_partition_size(part_bytes).use_data_block_size(0);
+            self.writer.write(to_item(last, is_stretched)).map_err(to_io)?;
+            self.writer = self.writer.use_data_block_size(ENDLESS_BLOCK_BYTES);
         }
         Ok(self)
+    }
+
+    /// An open table keeps a key in memory for each part of its index and filter. So the parts are larger in a
+    /// run of several tables, and if the index has long keys.
+    fn index_part_bytes(&self) -> u32 {
+        let mean_key_bytes = self.index_bytes / self.blocks - HANDLE_BYTES;
+        let blocks = (1 + mean_key_bytes / 128) * if self.is_in_long_run { 4 } else { 1 };
+        (blocks.min(64) * BLOCK_BYTES) as u32
     }
 
     fn start(table_cache: &Arc<TableCache>, first: &Row, is_in_long_run: bool) -> io::Result<Self> {
@@ -188,15 +222,19 @@ impl Unfinished {
         let writer = lsm_tree::table::Writer::new(table.path(), 0, 0).map_err(to_io)?;
         let writer = writer.use_partitioned_index().use_partitioned_filter();
         let writer = writer.use_data_block_compression(CompressionType::Lz4);
-        let writer = writer.use_meta_partition_size(index_part_bytes(first, is_in_long_run));
+        let writer = writer.use_data_block_size(ENDLESS_BLOCK_BYTES);
         Ok(Self {
             writer,
             held: None,
+            block_bytes: 0,
+            blocks: 0,
+            is_in_long_run,
             file: File::options().read(true).write(true).open(table.path())?,
             table,
             last_rank: first.rank,
             written_behind: 0,
             index_bytes: 0,
+            filter_bytes: 0,
             deadlines: Sampler::default(),
         })
     }
