@@ -99,7 +99,8 @@ pub struct ReadBack {
     first_asked: BTreeMap<Request, FirstRequest>,
     /// When the latest pass over the log's last segment began.
     log_end_read: Time,
-    awaits_log_end: bool,
+    /// The latest first request that waits for such a pass. The one under way may serve it.
+    awaits_log_end: Option<Time>,
     segment_start: Option<SegmentStart>,
 }
 
@@ -124,7 +125,7 @@ impl ReadBack {
             awaited_segments: BTreeSet::new(),
             first_asked: BTreeMap::new(),
             log_end_read: Time::ZERO,
-            awaits_log_end: false,
+            awaits_log_end: None,
             segment_start: None,
         }
     }
@@ -266,7 +267,7 @@ impl DiskStore {
             segments.filter(|it| !read_back.passes.counts(&File::Segment(*it), exclusion, now)),
         );
         let has_log = segments.is_empty() && !lacks_log_end;
-        read_back.awaits_log_end |= lacks_log_end;
+        read_back.awaits_log_end = read_back.awaits_log_end.max(lacks_log_end.then_some(asked.at));
         read_back.awaited_segments.extend(segments);
         self.read_log_back();
 
@@ -340,7 +341,7 @@ impl DiskStore {
         // The oldest may be retired before their turn. The last goes last, to serve all the shards that have asked by then.
         let (segment, extent) = match read_back.awaited_segments.last() {
             Some(full) => (*full, Extent::Proof),
-            None if std::mem::take(&mut read_back.awaits_log_end) => {
+            None if read_back.awaits_log_end.take().is_some_and(|asked| read_back.log_end_read <= asked) => {
                 (self.synced_segment, Extent::ProofOfLast(self.syncs.clone()))
             }
             None => return,
