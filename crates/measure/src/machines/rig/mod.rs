@@ -95,6 +95,7 @@ impl Rig<'_> {
             let record = json!({
                 "shape": shape, "shrink": shrink, "windows": windows, "hosts": hosts, "readings": readings,
                 "shardsBefore": shards_before, "shardsAfter": shards_after,
+                "loads": Vec::from_iter(results.iter().map(|it| &it.load)),
             });
             ebb.record(&out.join("record.json"), record).await?;
         }
