@@ -63,7 +63,8 @@ impl Machine {
         {
             used.bytes += (rate * STEP.as_secs_f64()) as u64;
             used.busy += if is_disk_full { STEP } else { STEP.mul_f64(rate / DISK_SPEED) };
-            used.longest = used.longest.max(self.stall);
+            used.longest =
+                [self.stall.max(used.longest[0]), self.stall.min(used.longest[0]).max(used.longest[1])];
             used.waited += STEP * u32::from(is_held_back);
         }
     }

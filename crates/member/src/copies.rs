@@ -21,6 +21,7 @@ use tracing::{debug, info};
 use crate::core::Pace;
 use crate::limiter::{Direction, Limiter, Limiters};
 use crate::member::Member;
+use crate::note::Note;
 use crate::space::{Reservation, Space};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,22 +31,31 @@ const SIGN_OF_PROGRESS_AFTER: Duration = Duration::from_millis(500);
 const STUCK_TRIM: Duration = Duration::from_secs(10);
 const NICENESS: i32 = 5;
 
-#[derive(Default)]
 pub struct Copies {
     tasks: RefCell<BTreeMap<CopyStream, JoinHandle<()>>>,
     limiters: Arc<Limiters>,
+    saved_pace: RefCell<Note<Pace>>,
     /// Lets the coordinators hear of the bytes before they hear that the drain is over.
     pub finished: tokio::sync::Notify,
 }
 
 impl Copies {
+    pub fn new(saved_pace: Note<Pace>) -> Self {
+        let (tasks, limiters, finished) = Default::default();
+        Self { tasks, limiters, finished, saved_pace: saved_pace.into() }
+    }
+
     pub fn set_cap(&self, bytes_per_second: Option<u64>) {
         self.limiters.set_cap(bytes_per_second);
     }
 
     /// Due after each heartbeat.
     pub fn steer(&self, now: Time, pace: &mut Pace) {
-        let allowance = pace.steer(now, ebb_storage::take_disk_use());
+        let used = ebb_storage::take_disk_use();
+        let allowance = pace.steer(now, used);
+        if used.reads.bytes + used.writes.bytes > 0 {
+            self.saved_pace.borrow_mut().write(pace);
+        }
         ebb_storage::set_disk_rates(allowance.disk);
         self.limiters.set_window(allowance.window);
     }
@@ -110,7 +120,7 @@ async fn fetch(
 
     let (limiter, _open) = limiters.open(Direction::In, is_paced);
     let (purpose, space, gate) = (request.purpose, member.space.clone(), gate.reversed());
-    let mut limits = Limits { shard, purpose, space, reservation: None, limiter, gate };
+    let mut limits = Limits { shard, from, purpose, space, reservation: None, limiter, gate };
     let import = member.feed().store_mut().import(shard);
     let work = move |stream: &mut Blocking| {
         import.receive(stream, &mut limits).map(|copy| (copy, limits.reservation))
@@ -121,6 +131,7 @@ async fn fetch(
 /// What an incoming copy may take.
 struct Limits {
     shard: ShardId,
+    from: MemberId,
     purpose: Purpose,
     space: Arc<Space>,
     reservation: Option<Reservation>,
@@ -144,7 +155,7 @@ impl Admission for Limits {
     }
 
     fn window(&self, round_trip: Duration) -> Option<usize> {
-        self.limiter.window(round_trip)
+        self.limiter.window_from(self.from, round_trip)
     }
 }
 

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use ebb_protocol::MemberId;
 use ebb_protocol::copy::Window;
 use ebb_storage::Admission;
 
@@ -29,6 +30,7 @@ struct State {
     /// By direction.
     buckets: [Bucket; 2],
     window: Option<Window>,
+    round_trips: BTreeMap<MemberId, Duration>,
     last_id: u64,
     open: BTreeMap<u64, Direction>,
 }
@@ -103,15 +105,21 @@ impl Limiters {
     }
 }
 
+impl Limiter {
+    /// A stream that begins beside others takes their queue for part of its round trip, so the source's least one counts.
+    pub fn window_from(&self, source: MemberId, round_trip: Duration) -> Option<usize> {
+        let mut state = self.limiters.state();
+        let least = state.round_trips.entry(source).or_insert(round_trip);
+        *least = round_trip.min(*least);
+        let least = *least;
+        let streams = state.open.values().filter(|direction| **direction == Direction::In).count();
+        Some(state.window?.bytes(least) as usize / streams.max(1))
+    }
+}
+
 impl Admission for Limiter {
     fn is_paced(&self) -> bool {
         self.is_paced
-    }
-
-    fn window(&self, round_trip: Duration) -> Option<usize> {
-        let state = self.limiters.state();
-        let streams = state.open.values().filter(|direction| **direction == Direction::In).count();
-        Some(state.window?.bytes(round_trip) as usize / streams.max(1))
     }
 
     /// The time that the last bytes took to cross counts toward the cap.
@@ -155,6 +163,17 @@ mod tests {
         bucket.update(start + Duration::from_secs(61));
         assert_eq!(bucket.wait_for(1000), None);
         assert_eq!(bucket.wait_for(3000), Some(Duration::from_secs(2)));
+    }
+
+    #[test]
+    fn a_stream_that_begins_behind_a_queue_gets_no_larger_window() {
+        let (limiters, millis) = (Arc::<Limiters>::default(), Duration::from_millis);
+        limiters.set_window(Some(Window { bytes_per_second: 1e6, queue: millis(1) }));
+        let window = |(source, round_trip)| {
+            let (limiter, _open) = limiters.open(Direction::In, true);
+            limiter.window_from(MemberId(source), millis(round_trip)).unwrap()
+        };
+        assert_eq!([(1, 1), (1, 7), (2, 7)].map(window), [2000, 2000, 8000]);
     }
 
     #[test]

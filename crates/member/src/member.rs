@@ -67,6 +67,8 @@ impl Member {
             neighbours_commits: note::neighbours_commits(&launch).read(),
             map_version: note::map_version(&launch).read(),
         });
+        let saved_pace = note::pace(&launch);
+        *core.pace() = saved_pace.read();
         Self {
             endpoint: control.endpoint().clone(),
             control,
@@ -74,7 +76,7 @@ impl Member {
             node: RefCell::new(core),
             gateways: Gateways::default(),
             peers: Peers::default(),
-            copies: Copies::default(),
+            copies: Copies::new(saved_pace),
             backups: Backups::default(),
             space: Space::new(&launch),
             meter: DiskMeter::default(),

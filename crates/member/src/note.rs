@@ -1,4 +1,4 @@
-//! Small files that can expose another machine's old disk. A failure to read or write one is no reason to stop.
+//! Small files that outlive the process. Most can expose another machine's old disk. A failure to read or write one is no reason to stop.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -13,6 +13,8 @@ use ebb_protocol::log::Position;
 use ebb_replication::Unsaved;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::core::Pace;
 
 /// The tag ends in the format's version.
 const BLOCK: BlockFormat = BlockFormat { tag: *b"Not1", seed: 0 };
@@ -109,6 +111,11 @@ pub fn map_version(launch: &MemberLaunch) -> VersionNote {
 /// How far other members have said that their shards are committed. It is on the volume too.
 pub fn neighbours_commits(launch: &MemberLaunch) -> NeighboursNote {
     NeighboursNote(["neighbours", "neighbours-2"].map(|name| Note::at(launch.volume.join(name))))
+}
+
+/// What the pace has found out. It is among the marks, since writing it must not wait for the disk.
+pub fn pace(launch: &MemberLaunch) -> Note<Pace> {
+    Note::at(launch.marks.join("pace"))
 }
 
 /// Where the backups go for which it keeps its logs.

@@ -139,15 +139,21 @@ pub struct BulkUse {
     pub bytes: u64,
     /// The time in which any piece was at the disk.
     pub busy: Duration,
-    /// What the slowest piece took.
-    pub longest: Duration,
+    /// What the two slowest pieces took, the slower first. Time that they shared counts for one.
+    pub longest: [Duration; 2],
     /// The time in which any piece waited for its turn.
     pub waited: Duration,
 }
 
 impl BulkUse {
     pub const NONE: Self =
-        Self { bytes: 0, busy: Duration::ZERO, longest: Duration::ZERO, waited: Duration::ZERO };
+        Self { bytes: 0, busy: Duration::ZERO, longest: [Duration::ZERO; 2], waited: Duration::ZERO };
+
+    pub fn add(&mut self, bytes: u64, busy: Duration) {
+        let [first, second] = self.longest;
+        (self.bytes, self.busy) = (self.bytes + bytes, self.busy + busy);
+        self.longest = [first.max(busy), second.max(first.min(busy))];
+    }
 }
 
 /// What they may have, in bytes a second. `None` is no limit.

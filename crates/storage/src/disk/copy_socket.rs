@@ -16,7 +16,7 @@ const BUFFER_BYTES: usize = 128 << 10;
 /// What a socket holds beyond the bytes in the network. More would leave in a burst, whatever the sender's pace.
 const UNSENT_BYTES: usize = 512 << 10;
 /// A smaller window would wait for delayed acknowledgements.
-const FEWEST_SEGMENTS: usize = 6;
+const FEWEST_SEGMENTS: usize = 4;
 const LARGEST_WINDOW_BYTES: usize = 1 << 29;
 
 /// A socket that blocks.
@@ -37,12 +37,36 @@ pub(super) fn joins_two_machines(socket: &dyn CopySocket) -> io::Result<bool> {
     Ok(peer != own && peer.is_some_and(|peer| !peer.is_loopback()))
 }
 
-/// Limits what the source may have in the network. The kernel still sizes the buffer, which a program can't make as large.
-pub(super) fn limit_window(socket: &dyn CopySocket, admission: &dyn Admission) -> io::Result<()> {
-    let info = tcp_info(socket)?;
-    let window = admission.window(Duration::from_micros(info.tcpi_min_rtt.into())).unwrap_or(usize::MAX);
-    let window = window.clamp(FEWEST_SEGMENTS * info.tcpi_advmss as usize, LARGEST_WINDOW_BYTES);
-    set_tcp_option(socket, libc::TCP_WINDOW_CLAMP, window)
+/// A receiver's end, which can limit what the source has in the network.
+pub(super) struct Incoming<'a> {
+    pub socket: &'a mut dyn CopySocket,
+    window: Option<usize>,
+}
+
+impl<'a> Incoming<'a> {
+    pub fn new(socket: &'a mut dyn CopySocket) -> Self {
+        Self { socket, window: None }
+    }
+
+    /// The kernel still sizes the buffer, which a program can't make as large.
+    pub fn limit_window(&mut self, admission: &dyn Admission) -> io::Result<()> {
+        let info = tcp_info(self.socket)?;
+        let limit =
+            |bytes: usize| bytes.clamp(FEWEST_SEGMENTS * info.tcpi_advmss as usize, LARGEST_WINDOW_BYTES);
+        self.window = admission.window(Duration::from_micros(info.tcpi_min_rtt.into())).map(limit);
+        set_tcp_option(self.socket, libc::TCP_WINDOW_CLAMP, self.window.unwrap_or(LARGEST_WINDOW_BYTES))
+    }
+}
+
+impl Read for Incoming<'_> {
+    /// The kernel lifts the limit in any read that makes it enlarge the buffer.
+    fn read(&mut self, space: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.socket.read(space)?;
+        if let Some(window) = self.window {
+            set_tcp_option(self.socket, libc::TCP_WINDOW_CLAMP, window)?;
+        }
+        Ok(bytes)
+    }
 }
 
 #[allow(unsafe_code)]

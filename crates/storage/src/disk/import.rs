@@ -1,10 +1,12 @@
 //! The receiving end of a copy's stream. It asks only for what its parts lack, and keeps whatever arrives.
 //!
-//! Each part is read back from the device while the next ones arrive, and the copy ends only once all have passed.
+//! Each part is read back from the device while more arrives, and the copy ends only once all have passed.
+
+mod check;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Seek};
+use std::io::{self, Read, Seek};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
@@ -19,24 +21,23 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
 use xxhash_rust::xxh3::Xxh3Default;
 
+use self::check::{Extent, Reading, check};
 use super::block;
 use super::copy::{FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, row_bytes};
-use super::copy_socket::{CopySocket, joins_two_machines, limit_window};
-use super::direct::{self, Appender, BLOCK_BYTES};
+use super::copy_socket::{CopySocket, Incoming, joins_two_machines};
+use super::direct::{Appender, BLOCK_BYTES};
 use super::governor::Purpose;
 use super::parts::{PartialCopy, Parts};
-use super::rate_limiter::{BULK_READS, BULK_WRITES};
+use super::rate_limiter::BULK_WRITES;
 use super::table::label::{Contents, Cover};
 use super::table::{BadTable, Table, TableCache, TableMeta, TableWriter};
 use super::tree::Run;
 use super::volume::WRITE_BEHIND_BYTES;
-use crate::passes::Pass;
 use crate::row::Row;
 
 /// What has arrived is synced this often, or once it fills this many files.
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 const FILES_IN_A_SYNC: usize = 8;
-const CHECKED_PIECE_BYTES: usize = 1 << 20;
 /// Of a table from another machine, only this much is cached: its index and filter, or all of a small table,
 /// whose rows are the newest. New pages for the rest would cost more processor time than the copy itself.
 /// On one machine the source frees as many pages, and later reads would crowd the disk that all share.
@@ -110,13 +111,14 @@ impl Import {
     /// Blocks until the copy is durable.
     pub fn receive(self, stream: &mut dyn CopySocket, admission: &mut dyn Admission) -> Result<DiskCopy> {
         let is_remote = joins_two_machines(stream).map_err(at_source)?;
+        let mut stream = Incoming::new(stream);
         if is_remote {
-            limit_window(stream, admission).map_err(here)?;
+            stream.limit_window(admission).map_err(here)?;
         } else {
             // Both ends and every other member's log may share one disk, which no one member's pace can protect.
             Purpose::Copy.adopt();
         }
-        let offer = self.read_offer(stream)?;
+        let offer = self.read_offer(stream.socket)?;
         let tables: Vec<TableMeta> = offer.runs.iter().rev().flat_map(|run| run.tables.clone()).collect();
         let mut parts = self.partial.lock();
         if !self.partial.is_wanted() {
@@ -125,7 +127,7 @@ impl Import {
         let held = self.take_stock(&mut parts, &tables);
         let bytes = tables.iter().map(|table| table.bytes).fold(offer.row_bytes, u64::saturating_add);
         admission.reserve(bytes, self.partial.held_bytes.load(Relaxed)).map_err(here)?;
-        stream.write_all(&block::encode(&held)).map_err(at_source)?;
+        stream.socket.write_all(&block::encode(&held)).map_err(at_source)?;
 
         let is_unchecked = |table: &TableMeta| {
             !parts.sound.contains_key(&table.checksum) && self.partial.length(table.checksum) == table.bytes
@@ -135,7 +137,7 @@ impl Import {
             .iter()
             .copied()
             .filter(is_unchecked)
-            .for_each(|it| _ = to_check.send(Unchecked::Kept(it.checksum)));
+            .for_each(|it| _ = to_check.send((it.checksum, Extent::Kept)));
         let attempt = Attempt {
             import: &self,
             parts: &mut parts,
@@ -192,48 +194,6 @@ impl Import {
         self.partial.held_bytes.store(held, Relaxed);
     }
 
-    /// Hashes a part as the device has it.
-    fn hash_stored(&self, part: Unchecked, is_paced: bool) -> io::Result<Xxh3Default> {
-        let file = direct::open_past_cache(&self.partial.path(part.checksum()))?;
-        if matches!(part, Unchecked::Kept(_)) {
-            // After a failed sync, the kernel's cache holds bytes that the device doesn't.
-            file.sync_all()?;
-            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
-        }
-        let (mut hasher, mut began) = (Xxh3Default::new(), Instant::now());
-        direct::read_in_pieces(file, CHECKED_PIECE_BYTES, |piece| {
-            hasher.update(piece);
-            self.partial.work.fetch_add(1, Relaxed);
-            if is_paced {
-                BULK_READS.note(piece.len(), began.elapsed());
-                BULK_READS.wait(piece.len());
-                began = Instant::now();
-            }
-        })?;
-        Ok(hasher)
-    }
-
-    /// Gives each part that is sound a pass, until `stop` is set.
-    fn check(
-        &self,
-        parts: mpsc::Receiver<Unchecked>,
-        stop: &AtomicBool,
-        is_paced: bool,
-    ) -> Vec<(u128, Option<Pass>)> {
-        let read = |part: Unchecked| {
-            let pass = Pass::since(super::read_back::now());
-            let retire = |_: &io::Error| {
-                self.table_cache.volume.retire_bad_sectors(&self.partial.path(part.checksum()));
-            };
-            self.hash_stored(part, is_paced)
-                .inspect_err(retire)
-                .is_ok_and(|hasher| hasher.digest128() == part.checksum())
-                .then_some(pass)
-        };
-        let parts = parts.into_iter().take_while(|_| !stop.load(Relaxed));
-        parts.map(|part| (part.checksum(), read(part))).collect()
-    }
-
     fn assemble(&self, offer: Offer, newest: TableWriter, parts: &Parts) -> io::Result<DiskCopy> {
         let (mut runs, mut bad_tables) = (Vec::new(), Vec::new());
         for run in offer.runs {
@@ -286,45 +246,31 @@ impl Import {
     }
 }
 
-/// A whole part that hasn't been read back, by its checksum.
-#[derive(Clone, Copy)]
-enum Unchecked {
-    /// From an earlier attempt.
-    Kept(u128),
-    Synced(u128),
-}
-
-impl Unchecked {
-    fn checksum(self) -> u128 {
-        let (Self::Kept(checksum) | Self::Synced(checksum)) = self;
-        checksum
-    }
-}
-
 struct Attempt<'a> {
     import: &'a Import,
     parts: &'a mut Parts,
-    stream: &'a mut dyn CopySocket,
+    stream: Incoming<'a>,
     admission: &'a mut dyn Admission,
     is_remote: bool,
     /// Whole parts that have passed their checksum as they arrived.
     unsynced: Vec<(u128, File)>,
     synced_at: Instant,
-    to_check: mpsc::Sender<Unchecked>,
+    to_check: mpsc::Sender<(u128, Extent)>,
 }
 
 impl Attempt<'_> {
-    /// Takes what is missing, and meanwhile reads back what is whole. Returns the rows.
+    /// Takes what is missing, and meanwhile reads back what is synced. Returns the rows.
     fn run<'t>(
         mut self,
         tables: impl Iterator<Item = (&'t TableMeta, u64)>,
-        unchecked: mpsc::Receiver<Unchecked>,
+        unchecked: mpsc::Receiver<(u128, Extent)>,
     ) -> Result<TableWriter> {
         let (import, stop, is_paced) = (self.import, &AtomicBool::new(false), self.is_paced());
         std::thread::scope(move |scope| {
             let checker = std::thread::Builder::new().name("ebb-read-back".into());
-            let checker =
-                checker.spawn_scoped(scope, move || import.check(unchecked, stop, is_paced)).map_err(here)?;
+            let checker = checker
+                .spawn_scoped(scope, move || check(import, unchecked, stop, is_paced))
+                .map_err(here)?;
             let received = self.receive_rows().and_then(|rows| {
                 let mut missing = tables.filter(|(table, held)| *held < table.bytes);
                 missing.try_for_each(|(table, held)| self.receive_table(table, held)).map(|()| rows)
@@ -355,10 +301,10 @@ impl Attempt<'_> {
     }
 
     fn admit(&mut self, most: usize) -> Result<usize> {
-        let admitted = self.admission.admit(most).map_err(at_source)?;
         if self.is_remote {
-            limit_window(self.stream, self.admission).map_err(at_source)?;
+            self.stream.limit_window(self.admission).map_err(at_source)?;
         }
+        let admitted = self.admission.admit(most).map_err(at_source)?;
         if self.is_paced() {
             BULK_WRITES.wait(admitted);
         }
@@ -370,7 +316,7 @@ impl Attempt<'_> {
         let mut writer = TableWriter::new(&self.import.table_cache);
         let mut last = None;
         loop {
-            let chunk: RowChunk = block::read(self.stream).map_err(at_source)?;
+            let chunk: RowChunk = block::read(&mut self.stream).map_err(at_source)?;
             if chunk.is_empty() {
                 return Ok(writer);
             }
@@ -414,11 +360,11 @@ impl Attempt<'_> {
         }
         let (file, _) = written?;
         if is_spoilt {
-            self.stream.write_all(&[FAILED_CHECKSUM]).map_err(at_source)?;
+            self.stream.socket.write_all(&[FAILED_CHECKSUM]).map_err(at_source)?;
             return Err(CopyFailure::at_source("a table of the copy fails its checksum"));
         }
         self.unsynced.push((table.checksum, file));
-        self.stream.write_all(&[SOUND]).map_err(at_source)?;
+        self.stream.socket.write_all(&[SOUND]).map_err(at_source)?;
         if self.unsynced.len() == FILES_IN_A_SYNC { self.sync(None) } else { Ok(()) }
     }
 
@@ -431,8 +377,9 @@ impl Attempt<'_> {
         }
         let mut hasher = Xxh3Default::new();
         if held > 0 {
-            hasher =
-                self.import.hash_stored(Unchecked::Kept(table.checksum), self.is_paced()).map_err(here)?;
+            let mut kept = Reading::new(table.checksum);
+            kept.advance(self.import, Extent::Kept, self.is_paced()).map_err(here)?;
+            hasher = kept.hasher;
             file.seek(io::SeekFrom::Start(held)).map_err(here)?;
         }
         let mut left = table.bytes - held;
@@ -459,6 +406,8 @@ impl Attempt<'_> {
             if self.synced_at.elapsed() >= SYNC_INTERVAL {
                 appender.flush().map_err(here)?;
                 self.sync(Some(&file))?;
+                let synced = Extent::Start(file.metadata().map_err(here)?.len());
+                let _ = self.to_check.send((table.checksum, synced));
             }
         }
         appender.flush().map_err(here)?;
@@ -483,7 +432,7 @@ impl Attempt<'_> {
         }
         for (checksum, _) in whole {
             match synced {
-                Ok(()) => _ = self.to_check.send(Unchecked::Synced(checksum)),
+                Ok(()) => _ = self.to_check.send((checksum, Extent::Whole)),
                 Err(_) => self.import.partial.discard(self.parts, checksum),
             }
         }

@@ -68,9 +68,7 @@ impl RateLimiter {
     pub fn note(&self, bytes: usize, took: Duration) {
         let (mut state, now) = (self.state(), Instant::now());
         let busy = extend(&mut state.busy_until, now - took, now);
-        let used = &mut state.used;
-        (used.bytes, used.busy) = (used.bytes + bytes as u64, used.busy + busy);
-        used.longest = used.longest.max(took);
+        state.used.add(bytes as u64, busy);
     }
 
     fn take_use(&self) -> BulkUse {

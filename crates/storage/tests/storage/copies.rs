@@ -246,6 +246,39 @@ fn kept_files_that_the_disk_has_spoilt_are_fetched_again_and_the_source_is_not_b
     }
 }
 
+/// Has a part synced in mid-block, and then may spoil the last byte of that.
+struct SyncsMidway<'a> {
+    home: &'a Home,
+    spoils: bool,
+    pieces: u32,
+}
+
+impl Admission for SyncsMidway<'_> {
+    fn admit(&mut self, most: usize) -> io::Result<usize> {
+        let Some(part) = self.home.files("part").pop() else { return Ok(most) };
+        self.pieces += 1;
+        match self.pieces {
+            1 => std::thread::sleep(std::time::Duration::from_millis(600)),
+            2 if self.spoils => flip_bit(&part, 9999, 0),
+            _ => {}
+        }
+        Ok(most.min(10_000))
+    }
+}
+
+#[test]
+fn a_part_that_is_read_back_in_stretches_is_read_whole() {
+    let source_home = Home::in_memory();
+    let mut source = flushed_source(&source_home);
+    for spoils in [false, true] {
+        let (home, export) = (Home::new(), source.store.export(SHARD, 0).unwrap());
+        let mut target = home.open(ROOMY);
+        let (_, copy) =
+            transfer(export, target.store.import(SHARD), SyncsMidway { home: &home, spoils, pieces: 0 });
+        assert_eq!(copy.err().map(|it| it.cause.contains("on being read back")), spoils.then_some(true));
+    }
+}
+
 #[test]
 fn a_loss_of_power_at_any_sync_keeps_the_bytes_that_were_reported_as_held() {
     let (source_home, home, after) = (Home::in_memory(), Home::in_memory(), Home::in_memory());

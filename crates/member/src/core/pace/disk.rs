@@ -3,23 +3,34 @@
 //! A disk with a cap, as clouds rent them, shows nothing until its cap is reached, and then stalls everything. So the
 //! rate climbs in steps, to a *ceiling* just under the first rate at which the disk stalled. Each time
 //! that this happens again, the steps get smaller. They grow once the rate has clearly passed that point.
+//!
+//! Busy machines and shared disks also stall at any rate. A cap differs in that it stalls several times in a heartbeat,
+//! and not under the rate at which it last did.
 
 use std::time::Duration;
 
 use ebb_protocol::copy::BulkUse;
+use serde::{Deserialize, Serialize};
 
 /// In bytes a second, like the next. Nearly any rented disk takes this.
 const FIRST_CEILING: f64 = 120e6;
 const LOWEST_RATE: f64 = 4e6;
 /// A step up, in parts of the rate. A step past a cap stalls the disk for that part of the time.
 const STEPS: std::ops::RangeInclusive<f64> = 0.004..=0.15;
+/// The ceiling's limit, in parts of the highest rate. One that had run further ahead would let a burst stall the disk.
+const HEADROOM: f64 = 1.3;
 /// The new ceiling, in parts of the rate that stalled the disk.
 const MARGIN: f64 = 0.94;
 /// What is left of the highest figures so far after each busy heartbeat.
 const FADING: f64 = 0.997;
 /// A piece may wait behind this much at the disk's own speed, without that being a stall.
 const QUEUED_BYTES: f64 = 2e6;
+/// A stall must outlast those that the disk has at safe rates by this many times their mean, which moves by this part of each.
+const NOISE: (f64, f64) = (6.0, 0.05);
+/// What is left of that mean after a heartbeat at another rate.
+const NOISE_FADING: f64 = 0.99;
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct DiskRate {
     ceiling: f64,
     step: f64,
@@ -29,6 +40,10 @@ pub(super) struct DiskRate {
     highest: f64,
     /// What it gives while it is at work, at its best.
     speed: f64,
+    /// By how many seconds its stalls are too long on average, at rates that it is known to take.
+    noise: f64,
+    /// How many heartbeats in a row it has stalled in.
+    stalls: u32,
 }
 
 impl Default for DiskRate {
@@ -40,6 +55,8 @@ impl Default for DiskRate {
             last_rate: 0.0,
             highest: 0.0,
             speed: 0.0,
+            noise: 0.0,
+            stalls: 0,
         }
     }
 }
@@ -56,18 +73,28 @@ impl DiskRate {
         }
         self.highest = rate.max(self.highest * FADING);
         self.speed = (used.bytes as f64 / used.busy.as_secs_f64()).max(self.speed * FADING);
-        if used.longest.as_secs_f64() > tolerated.as_secs_f64() + QUEUED_BYTES / self.speed {
-            // One that the disk made up for had another cause than the rate.
-            if rate < 0.98 * self.ceiling {
-                self.stalled_at = rate.max(0.9 * self.highest.min(self.ceiling)).max(0.75 * self.highest);
-                self.ceiling = (self.stalled_at * MARGIN).max(LOWEST_RATE);
-                self.step = (self.step / 4.0).max(*STEPS.start());
-            }
-        } else if is_held_back {
+        let [worst, excess] =
+            used.longest.map(|it| it.saturating_sub(tolerated).as_secs_f64() - QUEUED_BYTES / self.speed);
+        // One that the disk made up for had another cause than the rate.
+        let has_stalled = excess > NOISE.0 * self.noise && rate < 0.98 * self.ceiling;
+        let is_safe = self.ceiling < self.stalled_at;
+        if is_safe && present > 0.7 * self.ceiling {
+            self.noise += NOISE.1 * (excess.max(0.0) - self.noise);
+        } else {
+            self.noise *= NOISE_FADING;
+        }
+        self.stalls = if has_stalled { self.stalls + 1 } else { 0 };
+        if self.stalls > u32::from(is_safe) {
+            // A first stall may have other causes too, so it takes only a little away.
+            let least = if self.stalls < 3 { 0.9 * self.highest.min(self.ceiling) } else { 0.0 };
+            self.stalled_at = rate.max(least);
+            self.ceiling = (self.stalled_at * MARGIN).max(LOWEST_RATE);
+            self.step = (self.step / 4.0).max(*STEPS.start());
+        } else if is_held_back && !has_stalled && (is_safe || worst <= NOISE.0 * self.noise) {
             if self.ceiling > self.stalled_at * 1.05 {
                 self.step = (self.step * 2.0).min(*STEPS.end());
             }
-            self.ceiling = (self.ceiling * (1.0 + self.step)).min(FIRST_CEILING.max(2.0 * self.highest));
+            self.ceiling = (self.ceiling * (1.0 + self.step)).min(FIRST_CEILING.max(HEADROOM * self.highest));
         }
     }
 

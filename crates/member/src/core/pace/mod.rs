@@ -15,6 +15,7 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use ebb_protocol::control::{Answered, HEARTBEAT_INTERVAL};
 use ebb_protocol::copy::{Calm, DiskRates, DiskUse, LEAST_PACE, PaceOrder, Window};
+use serde::{Deserialize, Serialize};
 
 use self::disk::DiskRate;
 
@@ -33,9 +34,12 @@ const ENOUGH_SYNCS: u32 = 4;
 const CLIENTS_GONE_AFTER: Duration = Duration::from_secs(2);
 /// What a link is taken to carry in a second, until it has carried more.
 const LEAST_LINK_RATE: f64 = 25e6;
-/// What is left of a link's rate after a heartbeat in which it carried less.
+/// What is left of a link's rate after a heartbeat in which it carried less than it might.
 const LINK_FADING: f64 = 0.99;
 
+/// Only what it has found out about the hardware is saved.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Hardware", into = "Hardware")]
 pub struct Pace {
     order: PaceOrder,
     share: f64,
@@ -46,10 +50,36 @@ pub struct Pace {
     steered_at: Time,
     /// Of the longest sync between two heartbeats.
     calm_sync: Calm,
+    hardware: Hardware,
+    /// Whether the link has just carried more than ever. A smaller window would hide how much more it takes.
+    link_is_rising: bool,
+}
+
+/// What a member has found its disk and its link to take. That takes seconds, so the next process begins with it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Hardware {
     reads: DiskRate,
     writes: DiskRate,
     /// The most that has lately come from other machines in a second.
     link_rate: f64,
+}
+
+impl Default for Hardware {
+    fn default() -> Self {
+        Self { reads: DiskRate::default(), writes: DiskRate::default(), link_rate: LEAST_LINK_RATE }
+    }
+}
+
+impl From<Hardware> for Pace {
+    fn from(hardware: Hardware) -> Self {
+        Self { hardware, ..Self::default() }
+    }
+}
+
+impl From<Pace> for Hardware {
+    fn from(pace: Pace) -> Self {
+        pace.hardware
+    }
 }
 
 /// What holds until the next heartbeat.
@@ -61,9 +91,8 @@ pub struct Allowance {
 
 impl Default for Pace {
     fn default() -> Self {
-        let (order, calm, window_start, clients_until, steered_at, calm_sync, reads, writes) =
-            Default::default();
-        let (share, link_rate) = (FIRST, LEAST_LINK_RATE);
+        let (order, calm, window_start, clients_until, steered_at, calm_sync, hardware) = Default::default();
+        let (share, link_is_rising) = (FIRST, true);
         Self {
             order,
             share,
@@ -72,9 +101,8 @@ impl Default for Pace {
             clients_until,
             steered_at,
             calm_sync,
-            reads,
-            writes,
-            link_rate,
+            hardware,
+            link_is_rising,
         }
     }
 }
@@ -147,14 +175,22 @@ impl Pace {
         if self.clients_until <= Some(now) {
             return Allowance::default();
         }
-        // Outside a drain the share only says where the next one begins.
-        let share = if self.order.calm.is_some() { self.share() } else { 1.0 };
-        let [reads, writes] = [&self.reads, &self.writes]
+        let share = self.share_in_force();
+        let [reads, writes] = [&self.hardware.reads, &self.hardware.writes]
             .map(|it| self.order.bytes_per_second.is_none().then(|| it.bytes_per_second(share)));
         // A request crosses several links.
         let queue = (tolerated(self.calm()) - self.calm()) / 3;
-        let window = Window { bytes_per_second: share * self.link_rate, queue };
+        let window = Window { bytes_per_second: self.rate_of_the_window(), queue };
         Allowance { disk: DiskRates { reads, writes }, window: Some(window) }
+    }
+
+    /// Outside a drain the share only says where the next one begins.
+    fn share_in_force(&self) -> f64 {
+        if self.order.calm.is_some() { self.share() } else { 1.0 }
+    }
+
+    fn rate_of_the_window(&self) -> f64 {
+        self.hardware.link_rate * if self.link_is_rising { 1.0 } else { self.share_in_force() }
     }
 
     fn observe_disk(&mut self, used: DiskUse, window: Duration) {
@@ -162,11 +198,15 @@ impl Pace {
             self.calm_sync.note(used.longest_sync);
         }
         let usual = Some(self.calm_sync.latency()).filter(|it| !it.is_zero()).unwrap_or(self.calm());
-        self.reads.observe(used.reads, window, tolerated(usual));
-        self.writes.observe(used.writes, window, tolerated(usual));
+        self.hardware.reads.observe(used.reads, window, tolerated(usual));
+        self.hardware.writes.observe(used.writes, window, tolerated(usual));
         if used.writes.bytes > 0 {
             let rate = used.writes.bytes as f64 / window.as_secs_f64();
-            self.link_rate = rate.max(self.link_rate * LINK_FADING).max(LEAST_LINK_RATE);
+            // A rate that the window has held down says nothing against the link.
+            let left = if rate < 0.8 * self.rate_of_the_window() { LINK_FADING } else { 1.0 };
+            let link_rate = &mut self.hardware.link_rate;
+            self.link_is_rising = rate > 1.05 * *link_rate;
+            *link_rate = rate.max(*link_rate * left).max(LEAST_LINK_RATE);
         }
     }
 }

@@ -12,6 +12,8 @@ struct Machine {
     answered: Answered,
     allowance: Allowance,
     cap: f64,
+    /// For each heartbeat, the ms for which the disk stalls at any rate.
+    hiccups: fn(u64) -> [u64; 2],
 }
 
 /// Means over 100 s, after as long to settle.
@@ -26,7 +28,7 @@ struct Run {
 impl Machine {
     fn restarted(cap: f64) -> Self {
         let (pace, now, answered, allowance) = Default::default();
-        Self { pace, now, answered, allowance, cap }
+        Self { pace, now, answered, allowance, cap, hiccups: |_| [0; 2] }
     }
 
     fn calm_at(millis: u64, cap: f64) -> Self {
@@ -48,7 +50,7 @@ impl Machine {
         self.answered.add_between(Answered::default(), more);
         self.now += HEARTBEAT_INTERVAL;
         self.pace.observe(self.now, self.answered, None);
-        let (syncs, longest_sync) = (requests as u32, writes.longest.max(Duration::from_millis(1)));
+        let (syncs, longest_sync) = (requests as u32, writes.longest[0].max(Duration::from_millis(1)));
         self.allowance =
             self.pace.steer(self.now, DiskUse { writes, syncs, longest_sync, ..DiskUse::default() });
     }
@@ -58,11 +60,13 @@ impl Machine {
         let mut run = Run::default();
         for heartbeat in 0..800 {
             let wanted = self.allowance.disk.writes.unwrap_or(f64::MAX).min(DISK_SPEED);
-            let rate = wanted.min(self.cap);
-            let stalled = 1.0 - rate / wanted;
+            let stalled = 1.0 - wanted.min(self.cap) / wanted;
+            let hiccups = (self.hiccups)(heartbeat).map(|millis| millis as f64 / 1e3);
+            let lost = hiccups.iter().sum::<f64>() / HEARTBEAT_INTERVAL.as_secs_f64();
+            let rate = wanted.min(self.cap) * (1.0 - lost);
             let busy = HEARTBEAT_INTERVAL.mul_f64((rate / DISK_SPEED + stalled).min(1.0));
             // The cap hands out its bytes ten times a second.
-            let longest = Duration::from_secs_f64(0.001 + stalled / 10.0);
+            let longest = hiccups.map(|it| Duration::from_secs_f64(it.max(0.001 + stalled / 10.0)));
             let bytes = (rate * HEARTBEAT_INTERVAL.as_secs_f64()) as u64;
             self.beat(millis(rate), BulkUse { bytes, busy, longest, waited: HEARTBEAT_INTERVAL - busy });
             if heartbeat >= 400 {
@@ -81,6 +85,30 @@ fn it_stays_just_under_the_cap_of_a_disk() {
         let run = Machine::calm_at(2, cap).run(|_| Some(2));
         assert!(run.bytes_per_second > 0.9 * cap && run.stalled < 0.03, "{run:?} under {cap}");
     }
+}
+
+#[test]
+fn stalls_that_come_at_any_rate_do_not_pass_for_a_cap() {
+    let lone = |heartbeat: u64| [heartbeat % 2 * 30, 0];
+    let frequent = |heartbeat: u64| [15 + heartbeat % 3, 10 + heartbeat % 5];
+    for (hiccups, least) in [(lone as fn(u64) -> _, 0.9), (frequent, 0.75)] {
+        let run = Machine { hiccups, ..Machine::calm_at(2, 400e6) }.run(|_| Some(2));
+        assert!(run.bytes_per_second > least * 400e6, "{run:?}");
+    }
+}
+
+#[test]
+fn a_low_share_does_not_pass_for_a_slow_link() {
+    let mut machine = Machine::calm_at(2, f64::MAX);
+    let round_trip = Duration::from_millis(5);
+    let rate = |machine: &Machine| {
+        (machine.allowance.window.unwrap().bytes(round_trip) / round_trip.as_secs_f64()).min(500e6)
+    };
+    for _ in 0..1000 {
+        let bytes = (rate(&machine) * HEARTBEAT_INTERVAL.as_secs_f64()) as u64;
+        machine.beat(Some(100), BulkUse { bytes, ..BulkUse::NONE });
+    }
+    assert!(machine.pace.share() == LEAST_PACE && rate(&machine) > LEAST_PACE * 500e6, "{}", rate(&machine));
 }
 
 #[test]
@@ -133,6 +161,17 @@ fn a_member_that_has_restarted_goes_by_the_clusters_calm_latency() {
     let mut machine = Machine::restarted(f64::MAX);
     machine.drain(40, None);
     assert!(machine.run(|_| Some(50)).share > 0.99);
+}
+
+#[test]
+fn a_member_that_has_restarted_begins_at_the_rates_that_it_had_found() {
+    let mut machine = Machine::calm_at(2, 500e6);
+    machine.run(|_| Some(2));
+    let saved = postcard::to_extend(&machine.pace, Vec::new()).unwrap();
+    let mut machine = Machine { pace: postcard::from_bytes(&saved).unwrap(), ..Machine::restarted(500e6) };
+    machine.beat(Some(2), BulkUse::NONE);
+    let Allowance { disk, window } = machine.allowance;
+    assert!(disk.writes > Some(450e6) && window.unwrap().bytes_per_second > 450e6, "{disk:?} {window:?}");
 }
 
 #[test]
