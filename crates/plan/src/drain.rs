@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ebb_api::{Drain, Milestone, Operation};
+use ebb_protocol::MemberId;
 use ebb_protocol::admin::{Hindrance, Observation, Standing};
 use ebb_protocol::copy::USUAL_STREAMS;
 
@@ -76,6 +77,16 @@ pub fn assumed_tail_seconds(world: &World) -> f64 {
     let shards = world.observation.map_or(0, |seen| seen.shards.total).max(1);
     let stream = world.state.copy_rate.unwrap_or(ASSUMED_COPY_RATE) / USUAL_STREAMS as u64;
     world.data_bytes().unwrap_or(0) as f64 / shards as f64 / stream.min(cap(world)).max(1) as f64
+}
+
+/// The largest shard that a leaver holds goes to one receiver, however many there are.
+pub fn seconds_for_the_largest_shard(world: &World, plan: &Membership) -> f64 {
+    let Some(seen) = world.observation else { return 0.0 };
+    let leaves = |id: &MemberId| world.members.get(id).is_some_and(|member| !plan.keeps(member));
+    let moving =
+        seen.shard_bytes.iter().zip(&seen.shard_members).filter(|(_, members)| members.iter().any(leaves));
+    let rate = world.state.copy_rate.unwrap_or(ASSUMED_COPY_RATE).min(cap(world)).max(1);
+    moving.map(|(bytes, _)| *bytes).max().unwrap_or(0) as f64 / rate as f64
 }
 
 /// Whether most receivers have copies running and waiting. The rate at any other time says nothing about another drain.

@@ -66,8 +66,9 @@ pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
         world.data_bytes().unwrap_or(0) * COPIES as u64 / u64::from(after.cluster.spec.members.max(1));
     preview.bytes_to_move = held.max(share * preview.joining.len() as u64);
     let tail = if preview.bytes_to_move > 0 { drain::assumed_tail_seconds(&world) } else { 0.0 };
+    let seconds = preview.bytes_to_move as f64 / copy_rate(&world, &plan) as f64 + tail;
     preview.eta_seconds =
-        world.observation.map(|_| preview.bytes_to_move as f64 / copy_rate(&world, &plan) as f64 + tail);
+        world.observation.map(|_| seconds.max(drain::seconds_for_the_largest_shard(&world, &plan)));
     add_closed_hours(&mut preview, world.now);
     (preview, forecast.claims())
 }
