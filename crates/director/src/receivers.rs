@@ -2,7 +2,8 @@
 //! `copies::reassign` has the rules, and finds the late copies.
 //!
 //! A shard goes to a replica set that is in use if any will do. A new set is opened only while the cluster has fewer
-//! than is usual for its members, leavers included, or for a repair, or for a receiver that crawls.
+//! than is usual for its members, leavers included, or for a repair, or for a receiver that crawls. A small request may also
+//! open sets among members that share shards already, or it would wait for the one or two members that take its leaver's place.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -37,12 +38,13 @@ struct Round<'a> {
     /// In bytes a second.
     crawl: f64,
     most_sets: usize,
+    is_of_a_small_request: bool,
     weighed: usize,
 }
 
 impl Planning {
     pub fn change_receivers(&mut self, planner: Planner, backlogs: Backlogs, proposer: &mut Proposer) {
-        let (view, Backlogs { by_receiver, lone_speed }) = (planner.view, backlogs);
+        let (view, Backlogs { by_receiver, lone_speed, is_of_a_small_request }) = (planner.view, backlogs);
         if view.holds_moves() || self.left_some_unplaced() {
             return;
         }
@@ -58,6 +60,7 @@ impl Planning {
             backlogs: by_receiver.into_iter().filter_map(by_site).collect(),
             lone_speed,
             most_sets: usual_sets(view.map.members.len(), view.settings.scatter_width),
+            is_of_a_small_request,
             weighed: 0,
         };
         let (mut settled, mut has_changed) = (BTreeSet::new(), false);
@@ -96,7 +99,11 @@ impl Round<'_> {
             let may_open = self.layout.sets_in_use() < self.most_sets
                 || is_in_need && self.backlogs[&from].best_bytes_per_second < self.crawl
                 || situation.live_copies() < COPIES && situation.owed().count() == 1;
-            let others = self.backlogs.keys().filter(|to| may_open && !set.contains(to));
+            let is_a_peer = |to: usize| {
+                set.into_iter().all(|site| site == from || !self.layout.sets_with(&[site, to]).is_empty())
+            };
+            let is_open = |to: &&usize| may_open || self.is_of_a_small_request && is_a_peer(**to);
+            let others = self.backlogs.keys().filter(|to| !set.contains(to)).filter(is_open);
             let mut targets = self.layout.sets_with(&fixed);
             targets.extend(others.map(|to| swapped(set, from, *to)));
             self.weighed += targets.len();

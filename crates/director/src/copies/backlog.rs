@@ -39,4 +39,6 @@ pub(crate) struct Backlogs {
     pub by_receiver: BTreeMap<MemberId, Backlog>,
     /// Of a copy between machines that have little else to do, in bytes a second.
     pub lone_speed: f64,
+    /// They have only the copies of a small request, which go ahead of the rest.
+    pub is_of_a_small_request: bool,
 }

@@ -45,6 +45,8 @@ pub(crate) struct Copies {
     reassigned_at: Time,
     logged_at: Time,
     lateness: Lateness,
+    /// The receivers that will end well after the rest.
+    behind: BTreeSet<MemberId>,
 }
 
 pub(crate) struct Review {
@@ -62,6 +64,7 @@ impl Copies {
             transfers,
             speeds,
             lateness,
+            behind: BTreeSet::new(),
             traffic: Traffic::new(now, calm_micros),
             reassigned_at: now,
             logged_at: now,
@@ -227,6 +230,7 @@ impl Copies {
         let cap = self.cap(view);
         if view.unfinished.is_empty() || view.map.policy.paused || self.speeds.cap != cap {
             self.speeds = Speeds::under(cap);
+            self.behind.clear();
         }
         let progress = shipping.map(|(it, order)| (it.record.id, order, transfers.bytes_left(it, order)));
         self.speeds

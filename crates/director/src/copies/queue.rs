@@ -40,6 +40,12 @@ impl Requests {
         situation.full_replicas().filter_map(|it| self.sizes.get(&it).copied()).min().unwrap_or(usize::MAX)
     }
 
+    /// The size of one for a member or two, if a larger one is under way as well.
+    pub fn small(&self) -> Option<usize> {
+        let (least, most) = (self.sizes.values().min()?, self.sizes.values().max()?);
+        (*least < COPIES && least < most).then_some(*least)
+    }
+
     pub fn follow(&mut self, map: &ClusterMap) {
         if std::mem::replace(&mut self.exclusion_version, map.exclusion_version) == map.exclusion_version {
             return;

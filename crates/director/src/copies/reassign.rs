@@ -26,7 +26,9 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const LEAST_INTERVAL_PER_SHARD: Duration = Duration::from_micros(100);
 /// A copy at the end of a drain is taken to be this many times as quick as the usual one, which shares its machines.
 const SPEED_UP_WHEN_ALONE: f64 = 1.25;
-/// A receiver is far behind once it has been late for this long, and by this much.
+/// A receiver is behind if it needs this many times as long as all do together.
+const BEHIND: f64 = 1.2;
+/// It is far behind once it has been late for this long, and by this much.
 const FAR_BEHIND_SECONDS: f64 = 2.0;
 
 /// Since when each receiver, or the one copy into it that is named, has been late without a break.
@@ -52,12 +54,14 @@ impl Copies {
         }
         self.reassigned_at = view.now;
         let (lone_speed, mut by_receiver) =
-            (self.speeds.of_usual_copy()? * SPEED_UP_WHEN_ALONE, self.backlogs(view));
+            (self.speeds.of_usual_copy()? * SPEED_UP_WHEN_ALONE, self.backlogs(view, None));
         let sum = |of: fn(&Backlog) -> f64| by_receiver.values().map(of).sum::<f64>();
         let seconds_left = sum(|it| it.bytes) / sum(|it| it.bytes_per_second).max(1.0);
         // The slowest of many is mostly in a passing dip.
         let hoped = |it: &Backlog| it.bytes / (0.75 * it.bytes_per_second + 0.25 * it.best_bytes_per_second);
         self.speeds.note_latest_receiver(by_receiver.values().map(hoped).fold(0.0, f64::max));
+        let behind = by_receiver.iter().filter(|(_, it)| it.seconds() > seconds_left * BEHIND);
+        self.behind = behind.map(|(member, _)| *member).collect();
         let late_copies = self.late_copies(view, &by_receiver, seconds_left, lone_speed);
         let late_receivers = by_receiver.iter().filter(|(_, it)| it.seconds() > seconds_left * GAIN_IF_BEGUN);
         let late = late_copies.iter().map(|(shard, order, _)| (order.to, Some(*shard)));
@@ -88,11 +92,23 @@ impl Copies {
                 self.transfers.note_slow_source(shard, order);
             }
         }
-        Some(Backlogs { by_receiver, lone_speed })
+        let small = self.backlogs_of_a_small_request(view);
+        Some(Backlogs {
+            is_of_a_small_request: small.is_some(),
+            by_receiver: small.unwrap_or(by_receiver),
+            lone_speed,
+        })
     }
 
-    /// Of the members that are up and have a known speed.
-    fn backlogs(&self, view: View) -> BTreeMap<MemberId, Backlog> {
+    /// While any of its copies has yet to begin.
+    fn backlogs_of_a_small_request(&self, view: View) -> Option<BTreeMap<MemberId, Backlog>> {
+        let mut backlogs = self.backlogs(view, Some(self.requests.small()?));
+        backlogs.values_mut().for_each(|backlog| backlog.copies.retain(|it| !it.has_begun));
+        backlogs.values().any(|backlog| !backlog.copies.is_empty()).then_some(backlogs)
+    }
+
+    /// Of the members that are up and have a known speed, and of all requests or those of one size.
+    fn backlogs(&self, view: View, request: Option<usize>) -> BTreeMap<MemberId, Backlog> {
         let backlog = |&member: &MemberId| {
             let bytes_per_second = self.speeds.of_receiver(member).filter(|_| view.roster.is_up(member))?;
             let best_bytes_per_second = self.speeds.best_of_receiver(member);
@@ -108,7 +124,8 @@ impl Copies {
             ))
         };
         let mut backlogs: BTreeMap<_, _> = view.roster.members.keys().filter_map(backlog).collect();
-        for situation in view.unfinished.iter().map(|shard| view.situation(*shard)) {
+        let unfinished = view.unfinished.iter().map(|shard| view.situation(*shard));
+        for situation in unfinished.filter(|it| request.is_none_or(|size| self.requests.of(*it) == size)) {
             let stays = |member: MemberId| situation.home.contains(&member) || situation.is_leaving(member);
             let may_start_again = situation.is_fully_replicated()
                 && self

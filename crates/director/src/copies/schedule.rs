@@ -236,7 +236,11 @@ impl Copies {
             Some(cap) => {
                 let falls_short = self.speeds.of_receiver(to).is_some_and(|rate| rate < 0.8 * cap as f64);
                 let is_brief = own.bytes < cap / 10;
-                own.copies < STREAMS_FOR_EACH || ((falls_short || is_brief) && machine_has_slot)
+                let next = self.queue.by_target.get(&to).and_then(|queue| queue.first());
+                // A small request doesn't wait for a large one's copies to end.
+                let requests =
+                    1 + usize::from(next.is_some_and(|it| Some(it.request) == self.requests.small()));
+                own.copies < requests * STREAMS_FOR_EACH || ((falls_short || is_brief) && machine_has_slot)
             }
         };
         let filled = || {

@@ -33,12 +33,22 @@ impl Copies {
     ) -> Option<(f64, MemberId)> {
         let load =
             |from| (1 + usage.outflow(from).copies) as f64 * USUAL_ROOM / self.speeds.room_to_send(from);
-        let slack = if self.speeds.cap.is_some() { 1.0 } else { CROWDED };
+        // The drain waits for these copies, so any gain is worth a comparison.
+        let is_behind = self.behind.contains(&to);
+        let crowded = if is_behind || waiting.request < COPIES { 1.0 } else { CROWDED };
+        let slack = if self.speeds.cap.is_some() { 1.0 } else { crowded };
+        let keeps_up_to = if waiting.request < COPIES && self.speeds.cap.is_some() {
+            0.0
+        } else {
+            slack * (1 + usage.inflow(to).copies) as f64
+        };
+        let alongside = |from| usage.pairs.get(&(from, to)).copied().unwrap_or(0);
         let relieves = |replaced: MemberId, other: MemberId| {
+            let is_crowded = load(replaced) > (crowded * load(other)).max(keeps_up_to);
             // Members of one machine share its disk, unless it is the spec's cap that holds each back.
             situation.compares_sources()
                 && (self.speeds.cap.is_some() || !share_a_machine(situation, replaced, other))
-                && load(replaced) > (CROWDED * load(other)).max(slack * (1 + usage.inflow(to).copies) as f64)
+                && (is_crowded || is_behind && alongside(replaced) > alongside(other))
         };
         // A source that a smaller request can use is left to that, unless this is a repair.
         let is_free = |from| {
@@ -67,6 +77,10 @@ impl Copies {
     ) -> Option<(f64, MemberId)> {
         let primary = situation.active()?.primary;
         let cost = |from: MemberId| {
+            // The cap holds what a member sends by itself, whatever else the member does.
+            if self.speeds.cap.is_some() {
+                return (1 + usage.outflow(from).copies) as f64 / self.speeds.room_to_send(from);
+            }
             let alongside = usage.pairs.get(&(from, to)).copied().unwrap_or(0);
             let streams = 1 + usage.outflow(from).copies + usage.inflow(from).copies;
             let cost =
