@@ -125,7 +125,9 @@ async fn fetch(
     let work = move |stream: &mut Blocking| {
         import.receive(stream, &mut limits).map(|copy| (copy, limits.reservation))
     };
-    on_own_thread(stream, work).await.map_err(CopyFailure::at_receiver)?
+    let (copy, reservation) = on_own_thread(stream, work).await.map_err(CopyFailure::at_receiver)??;
+    crate::hot_keys::warm(member, request, &copy).await;
+    Ok((copy, reservation))
 }
 
 /// What an incoming copy may take.

@@ -12,6 +12,7 @@ mod copies;
 pub mod core;
 mod gateways;
 mod guests;
+mod hot_keys;
 mod huge_pages;
 mod limiter;
 mod load;

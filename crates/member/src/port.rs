@@ -117,6 +117,7 @@ impl Port {
             Channel::Shard => peers::serve(member, peer, stream.into_socket()).await,
             Channel::Gateway => gateways::serve(member, stream.into_socket(), None, pending()).await,
             Channel::Copy => copies::serve(member, peer, stream).await,
+            Channel::HotKeys => crate::hot_keys::serve(&member, peer, stream).await,
             Channel::Backup => drop(Box::pin(crate::backup::serve(member, peer, stream)).await),
             Channel::Relay => {
                 let address_of = |target| member.node.borrow().routing().peer(target)?.address;

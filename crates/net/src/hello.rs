@@ -45,6 +45,8 @@ pub enum Channel {
     RelayedSession,
     /// `Raft` with [acknowledgements](crate::acknowledgements).
     AcknowledgedRaft,
+    /// The caller names a shard, and the member sends the keys that were lately read from it.
+    HotKeys,
 }
 
 impl Channel {

@@ -42,6 +42,9 @@ pub enum Feature {
     /// The exclusion of a drained leaver is dated anew once the leaver is no longer held.
     RenewedExclusions,
 
+    /// A copy's receiver asks the shard's replicas for its hot keys.
+    HotKeys,
+
     /// A spec has `headroom: none`.
     WaivedHeadroom,
 

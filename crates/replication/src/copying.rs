@@ -21,7 +21,7 @@ use ebb_protocol::log::{EntryId, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::sharding::Depth;
 use ebb_protocol::store::Store;
-use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
+use ebb_protocol::{BootId, COPIES, EpochNumber, MemberId, ShardId, Time};
 
 use crate::local::{CopyStream, Local, Output, Term};
 use crate::message::CopyCall;
@@ -46,6 +46,8 @@ pub struct CopyRequest {
     pub min_index: u64,
     pub purpose: Purpose,
     pub is_paced: bool,
+    /// Those of the active epoch.
+    pub replicas: [Option<MemberId>; COPIES],
 }
 
 impl CopyRequest {
@@ -202,7 +204,9 @@ impl Copying {
                     (local.copies_started, self.history.passes == 0 && !self.history.is_outrun);
                 let (min_index, purpose) = (call.min_index, Purpose::of(record));
                 let (shard, depth) = (self.shard, local.depth(self.shard));
-                let request = CopyRequest { id, shard, depth, from, min_index, purpose, is_paced };
+                let mut replicas = record.active.iter().flat_map(|active| &active.epoch.replicas);
+                let replicas = std::array::from_fn(|_| replicas.next().map(|replica| replica.member));
+                let request = CopyRequest { id, shard, depth, from, min_index, purpose, is_paced, replicas };
                 local.outputs.push(Output::StartCopy(request));
                 self.step = Step::Shipping { request, call, source_boot: boot_of(local, from) };
                 self.history.active_at = local.now;

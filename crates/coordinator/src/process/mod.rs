@@ -95,6 +95,7 @@ impl ControlPlane {
             }
             Channel::Shard
             | Channel::Copy
+            | Channel::HotKeys
             | Channel::Metrics
             | Channel::Clients
             | Channel::Gateway

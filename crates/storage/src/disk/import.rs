@@ -65,9 +65,16 @@ pub struct DiskCopy {
     pub(super) runs: Vec<Run>,
     /// The tables that were damaged at the source.
     pub(super) bad_tables: Vec<BadTable>,
+    pub(super) is_remote: bool,
 }
 
 impl DiskCopy {
+    /// Whether all of it went through the kernel's cache.
+    pub fn is_cached(&self) -> bool {
+        let mut tables = self.runs.iter().flat_map(|run| &run.tables);
+        !self.is_remote || tables.all(|table| table.meta.bytes <= CACHED_END_BYTES)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.runs.iter().map(|run| run.bytes).sum()
     }
@@ -150,7 +157,7 @@ impl Import {
         };
         let newest = attempt.run(tables.iter().zip(held), unchecked);
         self.count_held(&parts);
-        self.assemble(offer, newest?, &parts).map_err(|error| {
+        self.assemble(offer, newest?, &parts, is_remote).map_err(|error| {
             parts.sound.clear();
             here(error)
         })
@@ -194,7 +201,13 @@ impl Import {
         self.partial.held_bytes.store(held, Relaxed);
     }
 
-    fn assemble(&self, offer: Offer, newest: TableWriter, parts: &Parts) -> io::Result<DiskCopy> {
+    fn assemble(
+        &self,
+        offer: Offer,
+        newest: TableWriter,
+        parts: &Parts,
+        is_remote: bool,
+    ) -> io::Result<DiskCopy> {
         let (mut runs, mut bad_tables) = (Vec::new(), Vec::new());
         for run in offer.runs {
             let link = |meta: TableMeta| {
@@ -242,6 +255,7 @@ impl Import {
             clock: offer.clock.clone(),
             runs,
             bad_tables,
+            is_remote,
         })
     }
 }

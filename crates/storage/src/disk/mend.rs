@@ -116,6 +116,7 @@ impl DiskStore {
         };
         self.mends.remove(&shard);
         let copy = |run| DiskCopy {
+            is_remote: false,
             shard,
             position,
             checksum,

@@ -1,10 +1,14 @@
 //! One shard on this disk: its log's entries, its tree, and the rules that keep the two meeting.
 
+mod hot_keys;
+
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use ebb_protocol::log::{Checksum, EntryId, Position};
 use ebb_protocol::store::{ReplicaState, SyncId};
 
+use self::hot_keys::HotKeys;
 use super::backlog::{self, Backlog};
 use super::entry::StoredEntry;
 use super::log::record::Manifest;
@@ -50,6 +54,8 @@ pub struct Replica {
     pub logged_tables: Vec<Arc<Table>>,
     /// Whether it is on the list of those that have changed.
     pub is_changed: bool,
+    /// A read is no change of the replica.
+    pub hot_keys: RefCell<HotKeys>,
 }
 
 impl Replica {

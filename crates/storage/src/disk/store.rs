@@ -184,6 +184,7 @@ impl Store for DiskStore {
     }
 
     fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, ReadError> {
+        self.note_read(shard, key);
         self.look_up(shard, rank_of(key), key)
     }
 
