@@ -16,6 +16,9 @@ pub(crate) const SCRIPT: &str = "user_script";
 pub(crate) const SANDBOX: &str = "sandbox";
 /// No function of the sandbox nests deeper.
 const SANDBOX_FRAMES: usize = 8;
+const CATCH_STEPS: usize = 20;
+/// `mlua` makes one for each error that is raised in Rust.
+const TRACEBACK_STEPS: usize = 1000;
 
 #[derive(Debug, thiserror::Error)]
 enum Raised {
@@ -49,7 +52,7 @@ pub(crate) fn script_line(lua: &Lua) -> Option<usize> {
 
 /// Fails if the error is a halt, or Lua's word for a limit.
 pub(crate) fn caught(lua: &Lua, state: &State, error: Value) -> Result<Value> {
-    state.charge(100)?;
+    state.charge(if error.is_error() { TRACEBACK_STEPS } else { CATCH_STEPS })?;
     let message = match &error {
         Value::Error(error) => {
             return match cause(error).downcast_ref() {

@@ -62,8 +62,10 @@ struct Interpreter {
     note_line: Function,
     /// Lua's parser may lose a chunk's name to the collector unless something else holds it (CVE-2025-49844).
     chunk_name: LuaString,
-    /// By their source, since a guest could name any hash.
-    compiled: FxHashMap<Box<[u8]>, Function>,
+    /// A `Function` would take one of the 8,000 places that `mlua` has for a call's values.
+    functions: Table,
+    /// Their places, by their source, since a guest could name any hash.
+    compiled: FxHashMap<Box<[u8]>, usize>,
     compiled_bytes: usize,
     state: Rc<State>,
     lua: Lua,
@@ -89,6 +91,7 @@ impl Interpreter {
             xpcall: lua.globals().raw_get("xpcall")?,
             note_line,
             chunk_name: lua.create_string(format!("@{SCRIPT}"))?,
+            functions: lua.create_table()?,
             compiled: FxHashMap::default(),
             compiled_bytes: 0,
             state,
@@ -97,21 +100,20 @@ impl Interpreter {
     }
 
     fn compile(&mut self, source: &[u8]) -> std::result::Result<Function, String> {
-        if let Some(function) = self.compiled.get(source) {
-            return Ok(function.clone());
+        if let Some(place) = self.compiled.get(source) {
+            return self.functions.raw_get(*place).map_err(compile_error);
         }
         let chunk = self.lua.load(source::code(source)?).set_name(self.chunk_name.to_string_lossy());
         let chunk = chunk.set_mode(ChunkMode::Text).set_environment(self.environment.seen.clone());
-        let function = chunk.into_function().map_err(|error| {
-            let why =
-                if let Error::SyntaxError { message, .. } = error { message } else { error.to_string() };
-            format!("ERR Error compiling script (new function): {why}")
-        })?;
+        let function = chunk.into_function().map_err(compile_error)?;
         if self.compiled.len() == COMPILED_SCRIPTS || self.compiled_bytes > COMPILED_SOURCE_BYTES {
             (self.compiled, self.compiled_bytes) = Default::default();
+            self.functions.clear().map_err(compile_error)?;
         }
         self.compiled_bytes += source.len();
-        self.compiled.insert(source.into(), function.clone());
+        let place = self.compiled.len() + 1;
+        self.functions.raw_set(place, &function).map_err(compile_error)?;
+        self.compiled.insert(source.into(), place);
         Ok(function)
     }
 
@@ -158,9 +160,12 @@ impl Interpreter {
     }
 
     fn collect(&self) -> Result<()> {
-        ["KEYS", "ARGV"]
-            .into_iter()
-            .try_for_each(|name| self.environment.globals.raw_set(name, Value::Nil))?;
+        ["KEYS", "ARGV"].into_iter().try_for_each(|name| self.environment.globals.raw_set(name, false))?;
         self.lua.gc_collect()
     }
+}
+
+fn compile_error(error: Error) -> String {
+    let why = if let Error::SyntaxError { message, .. } = error { message } else { error.to_string() };
+    format!("ERR Error compiling script (new function): {why}")
 }

@@ -18,6 +18,9 @@ use crate::call::Library;
 use crate::errors::SANDBOX;
 use crate::state::State;
 
+/// The name in Lua's registry of the table that has each read-only view as a key.
+const VIEWS: &str = "views";
+
 pub(crate) struct Environment {
     /// A script's read-only view of its globals.
     pub seen: Table,
@@ -32,6 +35,7 @@ pub(crate) fn environment(lua: &Lua, state: &Rc<State>) -> Result<Environment> {
         fill(&library).map(|()| library.table)
     };
     let (views, redis) = (lua.create_table()?, library(&redis::fill)?);
+    lua.set_named_registry_value(VIEWS, &views)?;
     let native = lua.create_table_from([
         ("base", library(&base::fill)?),
         ("bit", library(&bit::fill)?),
@@ -41,7 +45,7 @@ pub(crate) fn environment(lua: &Lua, state: &Rc<State>) -> Result<Environment> {
         ("redis", redis.clone()),
         ("string", library(&strings::fill)?),
         ("struct", library(&packing::fill)?),
-        ("table", library(&|library| tables::fill(library, lua, &views))?),
+        ("table", library(&|library| tables::fill(library, lua))?),
     ])?;
     let sandbox = lua.load(include_str!("library/sandbox.lua")).set_name(format!("@{SANDBOX}"));
     let (seen, globals) = sandbox.call((native, views))?;

@@ -212,13 +212,15 @@ fn an_error_names_the_scripts_line() {
 #[test]
 fn thousands_of_values_pass_through_a_call() {
     assert_eq!(run("return select('#', pcall(unpack, {}, 1, 7000))"), Ok(Reply::Integer(7001)));
-    for count in [100, 7000, 7980, 7990, 7995, 7999] {
+    // Those that are kept compiled must leave the room.
+    (0..900).for_each(|number| assert_eq!(run(&format!("return {number}")), Ok(Reply::Integer(number))));
+    for count in [100, 7900, 7980, 7990, 7995, 7999] {
         let list = format!("local t = {{}} for i = 1, {count} do t[i] = 'v' .. i end");
         for call in ["redis.call", "cmsgpack.pack", "redis.log", "table.insert", "string.find", "pcall"] {
             let outcome = run(&format!("{list} return {call}(unpack(t))"));
-            assert!(outcome.is_ok() || count > 7000, "{call} with {count}: {outcome:?}");
+            assert!(outcome.is_ok() || count > 7900, "{call} with {count}: {outcome:?}");
         }
         let outcome = run(&format!("return select('#', cmsgpack.unpack(('\\161a'):rep({count})))"));
-        assert!(outcome == Ok(Reply::Integer(count)) || count > 7000, "{outcome:?}");
+        assert!(outcome == Ok(Reply::Integer(count)) || count > 7900, "{outcome:?}");
     }
 }

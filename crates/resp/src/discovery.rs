@@ -43,7 +43,7 @@ pub(crate) fn answer(query: Query, arguments: &[Bytes], asker: Asker, server: &d
         Query::Command => command(arguments),
         Query::Cluster => cluster(&arguments[0], &arguments[1..], asker, server),
         Query::Config => config(&arguments[0], &arguments[1..]),
-        Query::Script => script::manage(&arguments[0], &arguments[1..], server.scripts()),
+        Query::Script => script::manage(&arguments[0], &arguments[1..], server),
         Query::Ping | Query::Echo | Query::Select | Query::Nothing => answer_alone(query, arguments),
     }
 }

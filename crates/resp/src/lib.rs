@@ -68,6 +68,8 @@ pub trait Server {
         static OF_PROCESS: LazyLock<Scripts> = LazyLock::new(Scripts::default);
         &OF_PROCESS
     }
+    /// Has the other gateways get what [`Scripts::take_loaded`] gives.
+    fn share_scripts(&self) {}
     fn topology(&self) -> Topology;
     /// `None` for all.
     fn scanned_slots(&self) -> Option<RangeInclusive<u16>> {

@@ -69,7 +69,9 @@ impl Login {
                     && !is_call("slowlog", "reset")
                     && !is_call("script", "flush")
             }
-            Permission::Letters => !spec.needs_auth() || is_call("client", "letter"),
+            Permission::Letters => {
+                !spec.needs_auth() || is_call("client", "letter") || is_call("script", "keep")
+            }
         };
         let Login { user, .. } = self;
         is_allowed.then_some(()).ok_or_else(|| {

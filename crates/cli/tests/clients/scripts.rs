@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use ebb_check::{Connection, Value};
 
-use crate::support::{Ebb, eventually, log_in_as_proxy, noise};
+use crate::gateways::{host_at, map_at, map_of};
+use crate::support::{Ebb, eventually, gateways, log_in, log_in_as_proxy, noise};
 
 const BANKS: usize = 24;
 /// Moves money between two of a bank's four accounts, and returns their total and the number of its moves.
@@ -106,6 +107,33 @@ fn scripts_keep_each_total_and_run_once_through_a_split_and_a_shrink_with_every_
         assert_eq!(books[0], Value::Integer(400));
         assert!((acknowledged..=acknowledged + in_doubt).contains(&integer(&books[1])), "{bank}");
     }
+}
+
+#[test]
+fn a_loaded_script_reaches_every_gateway_and_follows_its_clients() {
+    let ebb = Ebb::up_with("a=1,b=1,c=1");
+    ebb.create("db", "members: 3, coordinators: 3, shards: 4");
+    let url = ebb.endpoint("db");
+    let knows = |gateway, hash: &str| {
+        let reply = log_in(gateway, &url).call(&["SCRIPT", "EXISTS", hash]).unwrap();
+        (reply == Value::Array(vec![Value::Integer(1)])).then_some(())
+    };
+    let first = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
+    let mut at_the_endpoint = log_in_as_proxy(&url);
+    for gateway in &first {
+        eventually("the script", || knows(*gateway, &load(&mut at_the_endpoint)));
+    }
+
+    // The others are then as if they had just started.
+    let own = map_of(&url)[0];
+    let hash = load(&mut log_in(own, &url));
+    let others = Vec::from_iter(first.into_iter().filter(|gateway| *gateway != own));
+    others.iter().for_each(|other| _ = log_in(*other, &url).call(&["SCRIPT", "FLUSH"]).unwrap());
+    let mut client = log_in(own, &url);
+    map_at(&mut client);
+    client.call(&["EVALSHA", &hash, "1", "{bank}"]).unwrap();
+    ebb.ok(&format!("maintenance {} --for 5m --force", host_at(&ebb, own)));
+    eventually("its successor to have it", || others.iter().find_map(|other| knows(*other, &hash)));
 }
 
 #[test]

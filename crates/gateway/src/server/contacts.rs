@@ -81,6 +81,7 @@ pub struct Contacts {
     is_in_no_map: AtomicBool,
     pub kept_replies: KeptReplies,
     pub scripts: ebb_resp::Scripts,
+    pub script_was_loaded: Notify,
     pub statistics: Statistics,
     /// The latest whole one, with when the next may begin.
     pub key_count: watch::Sender<Option<(KeyCount, Instant)>>,
@@ -195,6 +196,7 @@ impl Contacts {
             is_in_no_map: false.into(),
             kept_replies: KeptReplies::default(),
             scripts: Default::default(),
+            script_was_loaded: Notify::new(),
             statistics: Statistics::default(),
             key_count: watch::Sender::default(),
             runtime: Handle::current(),

@@ -1,6 +1,6 @@
 //! Drives a service's [`HandOver`] and its [`Moves`](crate::moves::Moves), and carries their letters to other gateways.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ebb_net::{NetError, Stream};
 use futures::FutureExt;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +17,7 @@ use tracing::info;
 use super::Event;
 use super::contacts::Contacts;
 use super::post::notes::{self, Queues};
+use super::post::scripts;
 use crate::hand_over::{HandOver, Plan, Purpose};
 use crate::moves::{DELIVER_WITHIN, Errands, Letter, Message};
 
@@ -31,7 +32,11 @@ pub fn start(contacts: &Arc<Contacts>, is_sealed: bool) -> impl Future<Output = 
     contacts.asked.send_modify(|asked| asked.is_to_seal = is_sealed);
     notes::load(contacts);
     let first = is_sealed.then(|| HandOver::sealed(number(), contacts.address, Duration::ZERO));
-    let errands = join(run_errands(contacts.clone()), notes::keep_ageing(contacts.clone()));
+    let errands = join3(
+        run_errands(contacts.clone()),
+        notes::keep_ageing(contacts.clone()),
+        scripts::keep_sharing(contacts.clone()),
+    );
     join(run(contacts.clone(), first), errands).map(drop)
 }
 
@@ -56,6 +61,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
     contacts.set_leaving(first.is_some());
     let (started, mut requests, mut spreads) = (Instant::now(), contacts.asked.subscribe(), 0);
     let (mut current, mut has_had_clients) = (first.map(|first| (Purpose::Seal, first)), false);
+    let mut given_scripts = BTreeSet::new();
     loop {
         let asked = *requests.borrow_and_update();
         contacts.post.moves(|moves, _| moves.is_cut_off = asked.is_isolated || asked.is_slow);
@@ -82,7 +88,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             info!("hand-over at {from}: {purpose:?}");
             contacts.post.moves(|moves, now| moves.set_handing_over(purpose.is_some(), now));
             contacts.set_leaving(asked.must_lose_its_clients());
-            has_had_clients = false;
+            (has_had_clients, given_scripts) = Default::default();
             current = purpose.map(|it| (it, HandOver::new(it, number(), from, started.elapsed())));
         }
         let Some((purpose, work)) = &mut current else {
@@ -102,6 +108,10 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
         }
         let is_awaited = letters.iter().any(|introduction| introduction.is_first);
         let letters = Vec::from_iter(letters.into_iter().map(|introduction| introduction.letter));
+        scripts::send_all(
+            &contacts,
+            letters.iter().map(|it| it.to).filter(|to| given_scripts.insert(*to)).collect(),
+        );
         // Some of those gateways may be long gone, so nothing waits for them.
         post(&contacts, contacts.post.moves(|moves, _| moves.copies(&letters)));
         let deliveries = post(&contacts, contacts.post.moves(|moves, now| moves.prepare(letters, now)));

@@ -4,6 +4,7 @@
 //! signed with the cluster's peer key.
 
 pub mod notes;
+pub mod scripts;
 
 use std::sync::{Mutex, PoisonError};
 use std::time::Instant;

@@ -215,6 +215,10 @@ impl Server for Front<'_> {
         &self.service.contacts.scripts
     }
 
+    fn share_scripts(&self) {
+        self.service.contacts.script_was_loaded.notify_one();
+    }
+
     fn topology(&self) -> Topology {
         let (Service { contacts, map, .. }, viewer) = (self.service, self.viewer);
         if let Some(gateway) = map.gateway_for(viewer.source) {

@@ -4,21 +4,16 @@
 
 use mlua::{Function, Lua, Result, Table, Value};
 
+use super::VIEWS;
 use crate::call::{Call, Library};
 
 /// As Lua's stack allows.
 const MOST_RESULTS: i64 = 8000;
 
-pub(super) fn fill(library: &Library, lua: &Lua, views: &Table) -> Result<()> {
+pub(super) fn fill(library: &Library, lua: &Lua) -> Result<()> {
     let originals: Table = lua.globals().raw_get("table")?;
     let (insert, remove): (Function, Function) = (originals.raw_get("insert")?, originals.raw_get("remove")?);
-    let views = views.clone();
-    let changeable = move |call: &Call| match views.raw_get(call.table(1)?)? {
-        Value::Nil => call.table(1).map(|list| (list.clone(), list.raw_len() as i64)),
-        _ => Err(call.error("Attempt to modify a readonly table")),
-    };
-    let (for_insert, for_remove) = (changeable.clone(), changeable.clone());
-    library.define("insert", move |call| match (for_insert(call)?, call.count()) {
+    library.define("insert", move |call| match (changeable(call)?, call.count()) {
         ((list, length), 2) => list.raw_set(length + 1, call.get(2)),
         ((list, length), 3) => {
             let place = call.integer(2)? as i32;
@@ -28,13 +23,13 @@ pub(super) fn fill(library: &Library, lua: &Lua, views: &Table) -> Result<()> {
         _ => Err(call.error("wrong number of arguments to 'insert'")),
     })?;
     library.define("remove", move |call| {
-        let (list, length) = for_remove(call)?;
+        let (list, length) = changeable(call)?;
         let place = call.optional_integer(2)?.unwrap_or(length) as i32;
         call.state.charge(if place > 0 { (length - i64::from(place)).max(0) as usize } else { 0 })?;
         remove.call::<mlua::MultiValue>((list, place))
     })?;
     // These two only check the arguments, for `sandbox.lua`.
-    library.define("sort", move |call| match (changeable(call)?, call.get(2)) {
+    library.define("sort", |call| match (changeable(call)?, call.get(2)) {
         (_, Value::Nil | Value::Function(_)) => Ok(()),
         _ => Err(call.expected(2, "function")),
     })?;
@@ -47,4 +42,16 @@ pub(super) fn fill(library: &Library, lua: &Lua, views: &Table) -> Result<()> {
             count => call.state.charge(count.max(0) as usize / 4).map(|()| (first, last)),
         }
     })
+}
+
+/// The first argument, and its length. A view is always empty, and has a metatable.
+fn changeable<'a>(call: &'a Call) -> Result<(&'a Table, i64)> {
+    let (list, length) = call.table(1).map(|list| (list, list.raw_len()))?;
+    if length == 0
+        && list.has_metatable()
+        && call.lua.named_registry_value::<Table>(VIEWS)?.contains_key(list)?
+    {
+        return Err(call.error("Attempt to modify a readonly table"));
+    }
+    Ok((list, length as i64))
 }

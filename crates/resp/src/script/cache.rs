@@ -10,6 +10,7 @@ use ebb_lua::sha1_hex;
 const LOADED_BYTES: usize = 4 << 20;
 const RUN_BYTES: usize = 1 << 20;
 const OVERHEAD_BYTES: usize = 128;
+const MOST_UNSHARED: usize = 1000;
 
 /// In lower-case hexadecimal.
 type Hash = [u8; 40];
@@ -22,6 +23,8 @@ pub struct Scripts(Mutex<Kinds>);
 struct Kinds {
     loaded: Recent<LOADED_BYTES>,
     run: Recent<RUN_BYTES>,
+    /// Those that clients have loaded since they were last taken, and whether each was new here.
+    unshared: HashMap<Hash, bool>,
 }
 
 /// When the newer half is full, it replaces the older.
@@ -40,9 +43,20 @@ impl Scripts {
 
     /// Returns its hash.
     pub(crate) fn load(&self, source: &[u8]) -> Vec<u8> {
-        let hash = hash_of(source);
-        self.kinds().loaded.add(hash, source);
+        let (hash, mut kinds) = (hash_of(source), self.kinds());
+        let is_new = kinds.loaded.add(hash, source);
+        if kinds.unshared.len() < MOST_UNSHARED {
+            *kinds.unshared.entry(hash).or_default() |= is_new;
+        }
         hash.into()
+    }
+
+    /// Those that clients have loaded since the last call. Some programs load theirs before every use.
+    pub fn take_loaded(&self, even_if_known: bool) -> Vec<Bytes> {
+        let mut kinds = self.kinds();
+        let wanted =
+            std::mem::take(&mut kinds.unshared).into_iter().filter(|(_, is_new)| *is_new || even_if_known);
+        wanted.filter_map(|(hash, _)| kinds.loaded.get(&hash)).collect()
     }
 
     pub(crate) fn note_run(&self, source: &[u8]) {
@@ -61,7 +75,10 @@ impl Scripts {
     }
 
     pub fn inherit(&self, [loaded, run]: [Vec<Bytes>; 2]) {
-        loaded.iter().for_each(|source| drop(self.load(source)));
+        for source in loaded {
+            let hash = hash_of(&source);
+            self.kinds().loaded.add(hash, &source);
+        }
         run.iter().for_each(|source| self.note_run(source));
     }
 
@@ -76,11 +93,13 @@ impl<const BYTES: usize> Recent<BYTES> {
         newer.or_else(|| self.older.remove(hash).inspect(|source| self.insert(*hash, source.clone())))
     }
 
-    /// It is copied, or it would keep the buffer that it came in.
-    fn add(&mut self, hash: Hash, source: &[u8]) {
-        if self.get(&hash).is_none() {
+    /// Returns whether it is new. It is copied, or it would keep the buffer that it came in.
+    fn add(&mut self, hash: Hash, source: &[u8]) -> bool {
+        let is_new = self.get(&hash).is_none();
+        if is_new {
             self.insert(hash, Bytes::copy_from_slice(source));
         }
+        is_new
     }
 
     fn insert(&mut self, hash: Hash, source: Bytes) {

@@ -1,17 +1,29 @@
 //! `SCRIPT`, which a gateway answers from its own cache.
 
 use bytes::Bytes;
+use ebb_lua::MAX_SOURCE_BYTES;
 
-use super::{NO_SCRIPT, Scripts, flags};
+use super::{NO_SCRIPT, flags};
+use crate::Server;
 use crate::reply::{OK, Reply};
 use crate::table::{is, unknown_subcommand};
 
-pub(crate) fn manage(subcommand: &[u8], arguments: &[Bytes], scripts: &Scripts) -> Reply {
+pub(crate) fn manage(subcommand: &[u8], arguments: &[Bytes], server: &dyn Server) -> Reply {
+    let scripts = server.scripts();
     match arguments {
         [source] if is(subcommand, "load") => {
             let mistake =
                 flags::says_no_writes(source).err().or_else(|| ebb_lua::check(source).map(Reply::error));
-            mistake.unwrap_or_else(|| Reply::bulk(scripts.load(source)))
+            mistake.unwrap_or_else(|| {
+                let hash = scripts.load(source);
+                server.share_scripts();
+                Reply::bulk(hash)
+            })
+        }
+        // From another gateway, which has compiled them.
+        sources if is(subcommand, "keep") && sources.iter().all(|it| it.len() <= MAX_SOURCE_BYTES) => {
+            scripts.inherit([sources.into(), Vec::new()]);
+            OK
         }
         [_, ..] if is(subcommand, "exists") => Reply::Array(
             arguments.iter().map(|hash| Reply::Integer(scripts.get(hash).is_some().into())).collect(),

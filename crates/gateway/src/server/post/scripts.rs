@@ -1,0 +1,56 @@
+//! Passes Lua scripts on to the cluster's other gateways.
+//!
+//! A client that loads a script on every primary of its map has reached only one gateway. Nothing waits for a delivery, and
+//! one that fails only leaves a client with `NOSCRIPT`.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ebb_net::NetError;
+use futures::{FutureExt, StreamExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+
+use crate::server::Role;
+use crate::server::contacts::Contacts;
+use crate::server::hand_over::log_in;
+
+const AT_ONCE: usize = 16;
+const SEND_WITHIN: Duration = Duration::from_secs(2);
+
+/// Gives each script that a client loads here to all others. A local gateway knows none.
+pub async fn keep_sharing(contacts: Arc<Contacts>) {
+    while contacts.role.token().is_none() {
+        contacts.script_was_loaded.notified().await;
+        // The endpoint sends each client on to a gateway, which may have started since the script was last loaded.
+        let sources = contacts.scripts.take_loaded(contacts.role == Role::Endpoint);
+        let gateways = contacts.outlook.borrow().gateways(contacts.address);
+        send(contacts.clone(), gateways.into_iter().collect(), sources).await;
+    }
+}
+
+/// For gateways that are about to get clients from this one.
+pub fn send_all(contacts: &Arc<Contacts>, gateways: Vec<SocketAddr>) {
+    if !gateways.is_empty() {
+        let [loaded, _] = contacts.scripts.sources();
+        tokio::spawn(send(contacts.clone(), gateways, loaded));
+    }
+}
+
+async fn send(contacts: Arc<Contacts>, gateways: Vec<SocketAddr>, sources: Vec<Bytes>) {
+    if sources.is_empty() {
+        return;
+    }
+    let words = [Bytes::from("SCRIPT"), "KEEP".into()].into_iter().chain(sources);
+    let (requests, contacts) =
+        (&[ebb_resp::command(&Vec::from_iter(words)), "QUIT\r\n".into()].concat(), &contacts);
+    let deliver = async |to| {
+        let mut socket = log_in(contacts, to).await?;
+        socket.write_all(requests).await?;
+        Ok::<_, NetError>(socket.take(1024).read_to_end(&mut Vec::new()).await?)
+    };
+    let others = futures::stream::iter(gateways.into_iter().filter(|to| *to != contacts.address));
+    others.for_each_concurrent(AT_ONCE, |to| timeout(SEND_WITHIN, deliver(to)).map(drop)).await;
+}
