@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times commands on collections under `valkey-benchmark`, beside a Valkey whose writes wait for three disks.
+"""Times commands on collections, and scripts, under `valkey-benchmark`, beside a Valkey whose writes wait for three disks.
 
 Each has three storage processes. Ebb's clients use one gateway. Arguments are parts of the names of the loads to run.
 """
@@ -16,6 +16,18 @@ MAKE = {
     "zset": lambda n: ("ZADD", *(word for i in range(n) for word in (i, f"{'m' * 18}{i:012}"))),
     "list": lambda n: ("RPUSH", *(f"{i:038}" for i in range(n))),
 }
+RELEASE = "if redis.call('get', KEYS[1]) ~= ARGV[1] then return 0 end return redis.call('del', KEYS[1])"
+SCRIPTS = {
+    "release": RELEASE,
+    "long": RELEASE + " -- a comment" * 3150,
+    "commands": "for field = 1, 100 do redis.call('hincrby', KEYS[1], field, 1) end",
+    "json": """local cart = cjson.decode(redis.call('get', KEYS[1]) or '{}')
+        for item = 1, 100 do cart['item' .. item] = math.random(1000) end
+        return redis.call('set', KEYS[1], cjson.encode(cart))""",
+}
+RUN = {name: f"EVALSHA {hashlib.sha1(source.encode()).hexdigest()} 1" for name, source in SCRIPTS.items()}
+# Both commands have the same key.
+TAKE, LOCK = "SET lock:__rand_1st__ owner NX PX 30000 ;", "lock:__rand_1st__"
 # A name, the number of clients, the range of `__rand_int__`, and a command.
 LOADS = [
     (f"{name}, {clients} clients", clients, KEYS, command)
@@ -23,6 +35,11 @@ LOADS = [
     for name, command in [
         ("SET", f"SET string:{ANY} {VALUE}"),
         ("HSET of 20 fields", f"HSET session:{ANY} fld:{7:012} {VALUE}"),
+        ("lock and DELIFEQ", f"{TAKE} DELIFEQ {LOCK} owner"),
+        ("lock and script", f"{TAKE} {RUN['release']} {LOCK} owner"),
+        ("lock and script of 40 KB", f"{TAKE} {RUN['long']} {LOCK} owner"),
+        ("script of 100 commands", f"{RUN['commands']} counts:{ANY}"),
+        ("script with JSON of 100 fields", f"{RUN['json']} cart:{ANY}"),
         ("GET", f"GET string:{ANY}"),
         ("HGETALL of 20 fields", f"HGETALL session:{ANY}"),
     ]
@@ -36,6 +53,8 @@ LOADS = [
 
 
 def fill(client):
+    for source in SCRIPTS.values():
+        client.script_load(source)
     pipeline = client.pipeline(transaction=False)
     for number in range(KEYS):
         name, *words = MAKE["hash"](20)
@@ -60,7 +79,8 @@ def processor_seconds(pids):
 def rate(flags, pids, waits, clients, keys, command):
     """Commands a second, and microseconds of processor time for each."""
     waits = waits and "GET" not in command.split()[0]
-    words = f"{flags} --csv --duration {SECONDS} -c {clients} -r {keys} -- {command}" + " ; WAITAOF 1 2 0" * waits
+    command = " ; ".join(part + " ; WAITAOF 1 2 0" * waits for part in command.split(" ; "))
+    words = f"{flags} --csv --duration {SECONDS} -c {clients} -r {keys} -- {command}"
     before = processor_seconds(pids)
     done = subprocess.run(["valkey-benchmark", *words.split()], capture_output=True, text=True, check=True)
     # It counts a `WAITAOF` as a request.
@@ -101,6 +121,9 @@ with Lab() as lab:
         for name, *load in loads:
             for server, how in servers.items():
                 runs[name, server].append(rate(*how, *load))
+            # Only those that a run ended on are left.
+            held = [it.delete(*(f"lock:{number:012}" for number in range(KEYS))) for it in (ebb, valkey)]
+            assert max(held) <= load[0], f"{held} locks were not released"
     for name, *_ in loads:
         shown = [
             f"{server} {'/'.join(f'{it[0]:.0f}' for it in sorted(all))} a second, {sorted(it[1] for it in all)[len(all) // 2]:.0f} µs"

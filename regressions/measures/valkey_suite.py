@@ -12,12 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import *
 
-FILES = ["expire", "hashexpire", "keyspace", "scan", "multi"]
+FILES = ["expire", "hashexpire", "keyspace", "scan", "multi", "scripting"]
 FILES += [f"type/{name}" for name in ["string", "incr", "hash", "set", "zset", "list", "list-2", "list-3"]]
 # Each pattern is looked for in a failed test's name and its error.
 REASONS = {
     "Ebb has no blocking commands": r"left out|does not support blocking",
-    "Ebb has no streams": r"does not support streams",
+    "Ebb has no streams": r"does not support (streams|'x)",
     "Ebb has no publish and subscribe": r"does not support publish",
     "Ebb has no KEYS or RANDOMKEY, which would cover every shard": r"(?i)command '(keys|randomkey)'",
     "Ebb has no DUMP or RESTORE, which use Valkey's encodings": r"(?i)command '(dump|restore)'|\"dump\": no such",
@@ -26,6 +26,11 @@ REASONS = {
     "CONFIG changes nothing, and neither it nor CLIENT runs in a transaction": r"this form of CONFIG|inside a transaction",
     "CLIENT has no REPLY, and counts no watches": r"subcommand 'reply'|get_field_in_client_info",
     "DBSIZE is an estimate": r"COPY basic usage for string",
+    "A script with no KEYS has no slot, and so no keys": r"names none in KEYS",
+    "A script has limits on its steps, its depth and a call's arguments": r"ran too long|nested too deeply|massive arg",
+    "A script has no coroutines and no loadstring": r"basic types metatable|Binary code loading",
+    "Ebb has no WAIT, since every write waits, and no ACL": r"support 'wait|command 'acl'",
+    "INFO counts neither scripts nor errors": r"number_of_cached_scripts|FLUSH ASYNC|errorrstat",
     "A key may have 16 KiB": r"a key may have 16 KiB",
 }
 SHIMS = r"""
@@ -41,7 +46,7 @@ proc test {args} {
     if {[regexp -nocase {\m(b[lr]pop|blmove|b[lz]mpop|bzpop|wait_for_blocked)} $args]} {
         return [puts "\[err\]: [lindex $args 0]\nleft out"]
     }
-    catch {ask discard}
+    catch {ask readraw 0; ask discard}
     uplevel 1 [list run_test {*}$args]
 }
 rename r ask
@@ -51,6 +56,7 @@ proc r {args} {
         if {$verb eq "set"} {set ::settings($setting) [lindex $args 3]; return OK}
         return [list $setting [expr {[info exists ::settings($setting)] ? $::settings($setting) : 128}]]
     }
+    if {$command eq "config" && $verb eq "resetstat"} {return OK}
     if {$command eq "memory" && [string match *basics* $::cur_test]} {return 1}
     if {$command in {flushall flushdb}} {
         set cursor 00
@@ -76,6 +82,9 @@ def run(number, file):
     (folder / "src").symlink_to(pathlib.Path(shutil.which("valkey-server")).parent)
     helper = folder / "tests" / "test_helper.tcl"
     helper.write_text(helper.read_text().replace("# parse arguments", SHIMS + "# parse arguments", 1))
+    # The same tests would run again as functions, and with `server` for `redis`.
+    scripting = folder / "tests" / "unit" / "scripting.tcl"
+    scripting.write_text(scripting.read_text().replace("{0 1} {", "1 {", 1).replace("{server redis}", "redis", 1))
     flags = (
         f"--host {url.hostname} --port {url.port} --baseport {2000 + 100 * number} --single unit/{file} --timeout 900"
     )
