@@ -119,7 +119,8 @@ fn pack(call: &Call) -> Result<Value> {
             Kind::Padding => out.push(0),
             Kind::Integer { .. } => {
                 let number = call.number(place)?;
-                let bits = if number < 0.0 { truncate(number).cast_unsigned() } else { number as u64 };
+                let unsigned = u64::try_from(number as u128).unwrap_or(0);
+                let bits = if number < 0.0 { truncate(number).cast_unsigned() } else { unsigned };
                 let mut bytes = bits.to_le_bytes().to_vec();
                 bytes.resize(field.size, 0);
                 out.extend(field.ordered(bytes));
