@@ -8,3 +8,8 @@ no delay, and every host shares the same processors. On the machines where the p
 So one machine can't say whether the default route is within twice the latency of `735e710f`, whether a local gateway is within 1.2 times, or whether batching's pauses pay. Nor can it show the byte pace with real links and disks.
 
 The smallest cluster that answers this has 30 hosts and 6 load machines. Each address then sends 10,000 requests a second, as on 90 hosts with 18, so a gateway's host has the same work.
+
+## The second question
+
+The first sitting suggested that the median is set by the order of replies on a shared connection, and that a gateway's four loops and batching's pauses cost more than they save. Both depend on hosts that stall and on packets that cost
+processor time, so the same 30 machines must compare the options: fixed ranges, several ports at one gateway, fewer loops and later batching. The load generator now has a real pool.
