@@ -186,7 +186,17 @@ async fn run(options: Options) -> Result<()> {
         machines::worker::run(options);
     }
     let executable = ebb.unwrap_or(std::env::current_exe()?.with_file_name("ebb"));
-    let executable = executable.canonicalize().context("cannot find ebb; build it, or give --ebb")?;
+    let find_executable = || executable.canonicalize().context("cannot find ebb; build it, or give --ebb");
+    if let Some(Elsewhere::Routes(options)) = &elsewhere {
+        let routes = options.routes(find_executable)?;
+        let figures = match (options.listen, &options.inside) {
+            (Some(listen), _) => until_interrupted(machines::routes::run(options, &routes, listen)).await?,
+            (None, Some(enclosure)) => machines::rig::routes::run(options, routes, enclosure).await?,
+            (None, None) => return machines::rig::run_enclosed().await,
+        };
+        return format.print(&Outcome { name: "routes".into(), quick, figures, error: None }, text);
+    }
+    let executable = find_executable()?;
     if let Some(Elsewhere::Machines(options)) = &elsewhere {
         let figures = until_interrupted(machines::run(&executable, options)).await?;
         return format.print(&Outcome { name: "machines".into(), quick, figures, error: None }, text);
@@ -195,15 +205,6 @@ async fn run(options: Options) -> Result<()> {
         let Some(enclosure) = &options.inside else { return machines::rig::run_enclosed().await };
         let figures = machines::rig::run(&executable, options, enclosure, quick).await?;
         return format.print(&Outcome { name: options.name(), quick, figures, error: None }, text);
-    }
-    if let Some(Elsewhere::Routes(options)) = &elsewhere {
-        let routes = options.routes(&executable);
-        let figures = match (options.listen, &options.inside) {
-            (Some(listen), _) => until_interrupted(machines::routes::run(options, &routes, listen)).await?,
-            (None, Some(enclosure)) => machines::rig::routes::run(options, routes, enclosure).await?,
-            (None, None) => return machines::rig::run_enclosed().await,
-        };
-        return format.print(&Outcome { name: "routes".into(), quick, figures, error: None }, text);
     }
     if names.is_empty() {
         names.extend(Benchmark::value_variants().iter().filter(|name| all || **name < Benchmark::Steady));

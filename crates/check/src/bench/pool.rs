@@ -40,8 +40,18 @@ pub(super) enum Ending {
 pub(super) struct Limits {
     pub links_to_a_member: usize,
     pub requests_on_a_link: usize,
-    /// Acts as that many separate clients would: every link is dialled at once, and each takes a request in turn.
-    pub as_a_crowd: bool,
+    pub dialling: Dialling,
+}
+
+/// When links are dialled, up to the limit.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Dialling {
+    /// While requests wait, so that a member that is down gets no flood.
+    OneAtATime,
+    /// As a library's pool does.
+    ForEachWaitingRequest,
+    /// As that many separate clients would. Each then takes a request in turn.
+    AllAtOnce,
 }
 
 pub(super) struct Pool {
@@ -113,7 +123,7 @@ impl Pool {
                 continue;
             }
             self.send_to(member, checker, now);
-            if self.limits.as_a_crowd || !self.members[member].waiting.is_empty() {
+            if self.limits.dialling == Dialling::AllAtOnce || !self.members[member].waiting.is_empty() {
                 while self.add_link(member, now)? {}
             }
         }
@@ -121,7 +131,8 @@ impl Pool {
     }
 
     fn send_to(&mut self, member: usize, checker: &mut Checker, now: Time) {
-        let Limits { requests_on_a_link, as_a_crowd, .. } = self.limits;
+        let Limits { requests_on_a_link, dialling, .. } = self.limits;
+        let as_a_crowd = dialling == Dialling::AllAtOnce;
         let Member { waiting, links, next_in_turn, .. } = &self.members[member];
         let (count, first) = (links.len(), *next_in_turn);
         let each = if as_a_crowd { waiting.len().div_ceil(count.max(1)) } else { requests_on_a_link };
@@ -211,16 +222,20 @@ impl Pool {
         }
     }
 
-    /// Unless it acts as a crowd it connects one at a time, so that a member that is down gets no flood.
     /// Returns whether it dialled.
     fn add_link(&mut self, number: usize, now: Time) -> io::Result<bool> {
         let member = &mut self.members[number];
         let usable = |link: &Link| link.is_logged_in() && link.silence(now) <= SUSPICIOUS_SILENCE;
         let place = member.links.iter().position(Option::is_none).unwrap_or(member.links.len());
-        if now < member.connect_after
-            || place >= self.limits.links_to_a_member
-            || !(self.limits.as_a_crowd || member.links.iter().flatten().all(usable))
-        {
+        let is_wanted = || match self.limits.dialling {
+            Dialling::OneAtATime => member.links.iter().flatten().all(usable),
+            Dialling::ForEachWaitingRequest => {
+                member.links.iter().flatten().filter(|link| !link.is_logged_in()).count()
+                    < member.waiting.len()
+            }
+            Dialling::AllAtOnce => true,
+        };
+        if now < member.connect_after || place >= self.limits.links_to_a_member || !is_wanted() {
             return Ok(false);
         }
         member.links.resize_with(member.links.len().max(place + 1), || None);

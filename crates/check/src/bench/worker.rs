@@ -12,7 +12,7 @@ use super::Shared;
 use super::checker::Checker;
 use super::keyspace::Key;
 use super::meter::{Cause, Sample};
-use super::pool::{Ending, Limits, Pool};
+use super::pool::{Dialling, Ending, Limits, Pool};
 use super::request::{Action, Chooser, Request, Share};
 use super::workload::Pace;
 use crate::oracle::Fate;
@@ -22,7 +22,8 @@ use crate::wire::Setback;
 const BURST_GAP: Duration = Duration::from_millis(1);
 const CHORE_GAP: Duration = Duration::from_millis(20);
 /// As deep as a gateway's window. A stock client that shares one connection has no limit of its own.
-const PIPELINED: Limits = Limits { links_to_a_member: 2, requests_on_a_link: 16 << 10, as_a_crowd: false };
+const PIPELINED: Limits =
+    Limits { links_to_a_member: 2, requests_on_a_link: 16 << 10, dialling: Dialling::OneAtATime };
 const SWEEP_BYTES_IN_FLIGHT: usize = 4 << 20;
 /// Two members can point at each other for a moment. After this many attempts, a redirected request waits.
 const PROMPT_ATTEMPTS: u32 = 3;
@@ -100,7 +101,14 @@ impl Worker {
         let due_at = |request: u64| began + BURST_GAP * (request * 1000 / rate) as u32;
         if let Some(connections) = self.shared.workload.connections {
             let links_to_a_member = self.share.among(connections as u32).count().max(1);
-            self.pool.limits = Limits { links_to_a_member, as_a_crowd: true, ..PIPELINED };
+            self.pool.limits = match self.shared.workload.is_pooled {
+                true => Limits {
+                    links_to_a_member,
+                    requests_on_a_link: 1,
+                    dialling: Dialling::ForEachWaitingRequest,
+                },
+                false => Limits { links_to_a_member, dialling: Dialling::AllAtOnce, ..PIPELINED },
+            };
         }
         let mut drawn = 0;
         while !self.shared.stopping.load(Ordering::Relaxed) {
@@ -115,8 +123,11 @@ impl Worker {
     }
 
     fn run_closed(&mut self, mut chooser: Chooser, clients: usize, pipeline: usize) -> io::Result<()> {
-        self.pool.limits =
-            Limits { links_to_a_member: clients, requests_on_a_link: pipeline, as_a_crowd: false };
+        self.pool.limits = Limits {
+            links_to_a_member: clients,
+            requests_on_a_link: pipeline,
+            dialling: Dialling::OneAtATime,
+        };
         while !self.shared.stopping.load(Ordering::Relaxed) {
             let now = self.shared.now();
             while self.unfinished < clients * pipeline {

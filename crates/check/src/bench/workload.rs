@@ -27,6 +27,9 @@ pub struct Workload {
     pub pace: Pace,
     /// With a rate, this many connections to each address, used in turn. By default, as few as the rate needs.
     pub connections: Option<usize>,
+    /// The connections are a pool instead, as blocking libraries have. Each carries one request at a time, and is dialled
+    /// only once all the others are busy.
+    pub is_pooled: bool,
     /// By default, as few as the pace needs.
     pub threads: Option<usize>,
     /// Fixes the sequence of requests. Each run still has keys and values of its own.
@@ -69,6 +72,7 @@ impl Default for Workload {
             mix: Mix::default(),
             pace: Pace::Open { rate: 2_000 },
             connections: None,
+            is_pooled: false,
             threads: None,
             seed: 1,
             give_up_after: Duration::from_secs(60),

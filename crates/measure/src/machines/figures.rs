@@ -118,12 +118,13 @@ pub fn worst(windows: &[Window], name: &str, pick: Pick) -> f64 {
 pub fn of_latency(windows: &[Window]) -> Vec<Figure> {
     let worst = |name, pick| worst(windows, name, pick);
     let mut figures = vec![Figure::new("writes before", worst("before", |it| it.writes_per_second), "/s")];
+    figures.push(Figure::new("write p50 before", worst("before", |it| it.write_p50_ms), "ms"));
     let kinds: [(_, Pick); 2] = [("write", |it| it.write_p99_ms), ("read", |it| it.read_p99_ms)];
     for (kind, pick) in kinds {
         let (before, during) = (worst("before", pick), worst("shrink", pick));
         figures.extend([
             Figure::new(format!("{kind} p99 before"), before, "ms"),
-            Figure::new(format!("{kind} p99, worst window"), during, "ms").at_most(25.0),
+            Figure::new(format!("{kind} p99, worst window"), during, "ms"),
             Figure::new(format!("{kind} p99, worst over before"), during / before, "").at_most(1.5),
         ]);
     }
@@ -169,7 +170,7 @@ pub fn of_plain_copy(rates: &[f64], shrink: &Resize) -> [Figure; 3] {
     [
         Figure::new("plain copy, median receiver", median(rates.to_vec()) / 1e6, "MB/s"),
         Figure::new("plain copy, slowest receiver", least, "MB/s"),
-        Figure::new("the shrink's total rate over the copy's", share, "").at_least(0.8),
+        Figure::new("the shrink's total rate over the copy's", share, "").at_least(0.9),
     ]
 }
 

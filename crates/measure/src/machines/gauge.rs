@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::fs::read_link;
+use std::net::IpAddr;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use procfs::{Current, CurrentSI, KernelStats, Uptime};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +20,7 @@ use crate::usage::cpu_seconds;
 pub struct Reading {
     kernel: String,
     uptime: f64,
-    /// Both ways, apart from loopback.
+    /// Both ways, on the device that reaches the driver. A tunnel's packets also pass the devices beneath it.
     packets: u64,
     by_process: BTreeMap<i32, f64>,
     busy: f64,
@@ -37,6 +38,8 @@ pub struct Work {
     pub busy_cores: f64,
     /// The time for which virtual processors were ready, and their hosts ran something else.
     pub withheld_cores: f64,
+    /// From one machine. Every reply on a shared connection waits for the slowest member.
+    pub most_withheld_cores: f64,
 }
 
 pub struct Machine {
@@ -46,16 +49,17 @@ pub struct Machine {
 }
 
 impl Reading {
-    pub fn take() -> Result<Reading> {
+    pub fn take(driver: IpAddr) -> Result<Reading> {
         let (network, time) = (read_link("/proc/self/ns/net")?, KernelStats::current()?.total);
         let is_here = |pid: &i32| read_link(format!("/proc/{pid}/ns/net")).is_ok_and(|it| it == network);
         let processes = procfs::process::all_processes()?.flatten().map(|it| it.pid).filter(is_here);
-        let devices = procfs::net::dev_status()?.into_values().filter(|it| it.name != "lo");
+        let device =
+            procfs::net::dev_status()?.remove(&device_towards(driver)?).context("a device has gone")?;
         let seconds = |ticks: u64| ticks as f64 / procfs::ticks_per_second() as f64;
         Ok(Reading {
             kernel: procfs::sys::kernel::random::boot_id()?,
             uptime: Uptime::current()?.uptime,
-            packets: devices.map(|it| it.recv_packets + it.sent_packets).sum(),
+            packets: device.recv_packets + device.sent_packets,
             by_process: processes.filter_map(|pid| Some((pid, cpu_seconds(pid as u32).ok()?.0))).collect(),
             busy: seconds(
                 time.user + time.nice + time.system + time.irq.unwrap_or(0) + time.softirq.unwrap_or(0),
@@ -63,6 +67,12 @@ impl Reading {
             withheld: seconds(time.steal.unwrap_or(0)),
         })
     }
+}
+
+fn device_towards(address: IpAddr) -> Result<String> {
+    let IpAddr::V4(address) = address else { bail!("only IPv4 can be gauged") };
+    let routes = procfs::net::route()?.into_iter().filter(|it| address & it.mask == it.destination);
+    Ok(routes.max_by_key(|it| it.mask).with_context(|| format!("there is no route to {address}"))?.iface)
 }
 
 pub async fn read_all(workers: &mut Workers) -> Result<Readings> {
@@ -93,6 +103,7 @@ impl Readings {
         let hosts = self.hosts.iter().zip(&earlier.hosts).map(&mut machine).collect();
         let clients = self.clients.iter().zip(&earlier.clients).map(&mut machine).collect();
         let [busy_cores, withheld_cores] = [0, 1].map(|which| by_kernel.values().map(|it| it[which]).sum());
-        Work { hosts, clients, busy_cores, withheld_cores }
+        let most_withheld_cores = by_kernel.values().map(|it| it[1]).fold(0.0, f64::max);
+        Work { hosts, clients, busy_cores, withheld_cores, most_withheld_cores }
     }
 }

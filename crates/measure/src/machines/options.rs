@@ -32,7 +32,7 @@ pub struct Options {
     /// Writes a second. A fifth as many reads are added
     #[arg(long, default_value_t = 150_000, value_name = "N")]
     pub(super) rate: u64,
-    /// Connections to each member, over all workers. 0 dials only as many as the rate needs, one at a time
+    /// Connections to each node of a map, over all workers, used in turn. 0 dials only as many as the rate needs, one at a time
     #[arg(long, default_value_t = 300, value_name = "N")]
     connections: u32,
     /// How long latency is measured before the shrink

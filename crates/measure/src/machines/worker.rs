@@ -15,7 +15,7 @@ use super::crowd::{Crowd, RunningGateway};
 use super::gauge::Reading;
 use super::plain_copy::{self, Source};
 
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 
 #[derive(Args)]
 pub struct Options {
@@ -137,7 +137,7 @@ impl Run<'_> {
                 (self.load, self.gateway) = crowd.connect(self.options.sources)?;
                 Some(Reply::Loaded)
             }
-            Request::Gauge => Some(Reply::Gauged(Reading::take()?)),
+            Request::Gauge => Some(Reply::Gauged(Reading::take(self.options.driver.ip())?)),
             Request::Start(phase) => {
                 self.load.iter().for_each(|load| load.start(&phase));
                 None

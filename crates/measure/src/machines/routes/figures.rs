@@ -8,7 +8,7 @@ use crate::machines::figures::windows;
 use crate::machines::gauge::Work;
 use crate::machines::worker::Results;
 
-const COLUMNS: [(&str, &str); 13] = [
+const COLUMNS: [(&str, &str); 14] = [
     ("write p50", "ms"),
     ("write p99", "ms"),
     ("read p99", "ms"),
@@ -22,6 +22,7 @@ const COLUMNS: [(&str, &str); 13] = [
     ("client machines' processes for a request", "µs"),
     ("all machines' processors in use", "cores"),
     ("withheld by the machines' hosts", "cores"),
+    ("most withheld from one machine", "cores"),
 ];
 
 /// The columns that are added up over the turns.
@@ -50,18 +51,17 @@ impl Turn {
             micros(work.clients.iter().map(|it| it.cores).sum()),
             work.busy_cores,
             work.withheld_cores,
+            work.most_withheld_cores,
         ])
     }
 }
 
 impl fmt::Display for Turn {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let [p50, p99, _, rate, failed, _, packets, cores, .., withheld] = self.0;
+        let [p50, p99, _, rate, failed, _, packets, cores, .., withheld, most] = self.0;
         write!(out, "write p50 {p50:.1} ms, p99 {p99:.1} ms, {rate:.0}/s, {failed} failed; ")?;
-        write!(
-            out,
-            "busiest host {packets:.1} thousand packets/s, {cores:.2} cores; {withheld:.1} cores withheld"
-        )
+        write!(out, "busiest host {packets:.1} thousand packets/s, {cores:.2} cores; ")?;
+        write!(out, "{withheld:.1} cores withheld, {most:.1} from one machine")
     }
 }
 

@@ -109,6 +109,7 @@ impl Options {
             counters: share(COUNTERS),
             pace: Pace::Open { rate: share(self.rate * u64::from(self.members)) },
             connections: Some(connections as usize),
+            is_pooled: connections > 1,
             threads: Some(1),
             seed: u64::from(round) << 32,
             reload_map_every: RELOAD_MAP_EVERY,

@@ -33,7 +33,8 @@ pub struct Options {
     /// How many addresses the load comes from. With more than --clients, each worker needs --sources
     #[arg(long, default_value = "18", value_name = "N,...", value_delimiter = ',', value_parser = value_parser!(u32).range(1..=10_000))]
     pub(super) addresses: Vec<u32>,
-    /// How many connections an address has to each node of its map, used in turn
+    /// The most connections that an address has to each node of its map. One is shared by all requests. More are a pool, in
+    /// which each carries one request at a time
     #[arg(long, default_value = "1", value_name = "N,...", value_delimiter = ',', value_parser = value_parser!(u32).range(1..=1000))]
     pub(super) connections: Vec<u32>,
     /// How many turns each route gets
@@ -63,9 +64,11 @@ pub struct Route {
 }
 
 impl Options {
-    pub fn routes(&self, executable: &Path) -> Vec<Route> {
-        let only = Route { name: "default".into(), program: executable.into(), home: None };
-        if self.routes.is_empty() { vec![only] } else { self.routes.clone() }
+    pub fn routes(&self, executable: impl FnOnce() -> Result<PathBuf>) -> Result<Vec<Route>> {
+        Ok(match self.routes.is_empty() {
+            true => vec![Route { name: "default".into(), program: executable()?, home: None }],
+            false => self.routes.clone(),
+        })
     }
 }
 
