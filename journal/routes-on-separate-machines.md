@@ -13,3 +13,7 @@ The smallest cluster that answers this has 30 hosts and 6 load machines. Each ad
 
 The first sitting suggested that the median is set by the order of replies on a shared connection, and that a gateway's four loops and batching's pauses cost more than they save. Both depend on hosts that stall and on packets that cost
 processor time, so the same 30 machines must compare the options: fixed ranges, several ports at one gateway, fewer loops and later batching. The load generator now has a real pool.
+
+## The third question
+
+The second sitting's pool dialled too slowly, so it said nothing of the default route's loops and pauses. The same 30 machines must answer that, and whether several ports help without a placement that suits them.

@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Output, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -53,17 +53,37 @@ fn a_shrink_on_the_rig_is_measured_through_a_deletion_while_another_run_is_inter
     // The kernel removes no cgroup that still has a process.
     assert!(cgroups.iter().all(|group| !Path::new(group).exists()), "{cgroups:?}");
 
-    let output = measured.wait_with_output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    let outcome: Value = serde_json::from_slice(&output.stdout).unwrap();
-    let figure = |name: &str| {
-        let found = outcome["figures"].as_array().unwrap().iter().find(|figure| figure["name"] == name);
-        found.and_then(|figure| figure["value"].as_f64()).unwrap_or_else(|| panic!("no {name}: {outcome}"))
-    };
+    let outcome = outcome_of(measured.wait_with_output().unwrap());
+    let figure = |name: &str| figure(&outcome, name);
     assert!(figure("keys read back, all right") > 30_000.0, "{outcome}");
     assert!(figure("largest replica to move") > 0.015, "the large shard stayed: {outcome}");
     assert!(figure("time over the roofline") > 0.8, "the links carried more than their caps: {outcome}");
     assert!(figure("written for each byte to move") > 0.9, "the copies missed the disks: {outcome}");
+}
+
+#[test]
+fn routes_are_measured_with_a_shared_connection_and_with_a_pool() {
+    if !can_run() {
+        return;
+    }
+    let flags = "routes --output json --local --members 5 --clients 1 --addresses 2 --connections 1,50 --rate 40 \
+        --rounds 1 --warm-up 0s --length 2s";
+    let outcome = outcome_of(Command::new(PROGRAM).args(flags.split(' ')).output().unwrap());
+    for way in ["1, default", "1, default locally", "50, default", "50, default locally"] {
+        for what in ["requests answered", "busiest host's packets"] {
+            assert!(figure(&outcome, &format!("2 x {way}: {what}")) > 0.0, "{outcome}");
+        }
+    }
+}
+
+fn outcome_of(output: Output) -> Value {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn figure(outcome: &Value, name: &str) -> f64 {
+    let found = outcome["figures"].as_array().unwrap().iter().find(|figure| figure["name"] == name);
+    found.and_then(|figure| figure["value"].as_f64()).unwrap_or_else(|| panic!("no {name}: {outcome}"))
 }
 
 /// The run holds them open.
