@@ -132,6 +132,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [One gateway for each client](one-gateway-a-client.md). *Partly replaced by [Placing clients by load](placing-clients.md)*
 - [Placing clients by load](placing-clients.md)
 - [A gateway on the application's machine](local-gateways.md)
+- [The routes on separate machines](routes-on-separate-machines.md)
 - [Several nodes for redis-py, on one gateway](side-ports.md)
 - [Gateways that are alive, and fail their clients](gateways-that-fail-their-clients.md)
 - [`DBSIZE` counts every slot, or fails](whole-counts.md)

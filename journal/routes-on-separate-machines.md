@@ -7,13 +7,107 @@ no delay, and every host shares the same processors. On the machines where the p
 
 So one machine can't say whether the default route is within twice the latency of `735e710f`, whether a local gateway is within 1.2 times, or whether batching's pauses pay. Nor can it show the byte pace with real links and disks.
 
-The smallest cluster that answers this has 30 hosts and 6 load machines. Each address then sends 10,000 requests a second, as on 90 hosts with 18, so a gateway's host has the same work.
+The smallest cluster that answers this has 30 hosts and 6 load machines. Each address then sends 10,000 requests a second, as on 90 hosts with 18, so a gateway's host has the same work. Each later sitting had its own question, which begins its section.
 
-## The second question
+Figures are from `ebb-measure routes`, on virtual machines with 4 cores. Each cell is the median of the alternated turns, with their range. A turn lasts 5 to 7 s, and checks every answer. No request failed in any. Every sitting had other
+machines, **so compare rows only within a table.** The variants are in [`experiments/routes`](../experiments/routes/README.md).
 
-The first sitting suggested that the median is set by the order of replies on a shared connection, and that a gateway's four loops and batching's pauses cost more than they save. Both depend on hosts that stall and on packets that cost
-processor time, so the same 30 machines must compare the options: fixed ranges, several ports at one gateway, fewer loops and later batching. The load generator now has a real pool.
+## The first sitting: the seconds are gone, and both targets are missed
 
-## The third question
+This is `64d8845b`, with three turns each, or two in the last rows. The machines' hosts withheld 10 to 24 of 146 cores, and over 2 from each of two machines.
 
-The second sitting's pool dialled too slowly, so it said nothing of the default route's loops and pauses. The same 30 machines must answer that, and whether several ports help without a placement that suits them.
+| Connections from an address to each node | Route | Write p50, ms | Write p99, ms |
+| --- | --- | --- | --- |
+| 1 | `735e710f` | 11 (8–11) | 60 (56–80) |
+| | Default | 41 (41–42) | 108 (106–166) |
+| | Default, with no pauses | 33 (24–33) | 77 (67–84) |
+| | Default, with every pause | 46 (35–52) | 150 (88–245) |
+| | Local gateway | 46 (44–49) | 226 (123–254) |
+| 32, used in turn | `735e710f` | 8 (7–9) | 106 (60–130) |
+| | Default | 38 (27–65) | 148 (92–354) |
+| | Local gateway | 25 (15–28) | 143 (67–163) |
+| 400, used in turn | Default | 20 and 26 | 98 and 195 |
+| | Default, with one event loop | 15 and 16 | 67 and 79 |
+| | Local gateway | 12 and 18 | 132 and 436 |
+
+We expected the local gateway to match `735e710f`, since both cross the network once. With one connection it was no better than the default. No host was short of processors: a gateway's used 1.8 to 2.2 of its 4, and its profile had no hot spot.
+
+**The cause is the order of replies.** A connection's replies leave in the order of its requests. A map with one node puts all members behind that one connection, and at 10,000 requests a second each member is asked every 3 ms. So
+the median request waits for the slowest member of the moment. `735e710f` shows a node for each host, and a slow host holds up only its own shards. On one machine [connections hadn't changed the median](load-from-one-address.md#the-cause-of-the-doubled-latency),
+because all members there stall together, for one disk.
+
+It also showed that the generator had no real pool. Connections that are used in turn still queue requests behind each other. A library's pool gives each request a connection to itself, and `--connections` now does that.
+
+## The second sitting: other maps
+
+Do fixed ranges, or several ports at one gateway, remove that wait? It depends on hosts that stall, so it needs the same machines. Both were built as far as a steady load needs.
+
+- **Fixed ranges.** Three fifths of the hosts lead one range of slots each, and the map names their gateways. There is one network hop, and a connection waits for about five members.
+- **Lanes.** A client is shown its one gateway as ten [side ports](side-ports.md), and neighbouring shards share their members. There are two hops, and a connection again waits for few members.
+
+These hosts were badly contended. They withheld 20 to 42 cores, and over 2 from about five machines at a time. Members were sidelined under most routes, `735e710f` included. Each row has four turns.
+
+| Connections | Route | Write p50, ms | Write p99, ms | Busiest host, thousand packets/s |
+| --- | --- | --- | --- | --- |
+| 1 | `735e710f` | 21 (16–24) | 146 (136–195) | 16 |
+| | Default | 111 (76–187) | 373 (171–811) | 25 |
+| | Local gateway | 86 (75–97) | 228 (177–245) | 19 |
+| | Fixed ranges | 20 (15–26) | 109 (80–154) | 19 |
+| | Lanes | 32 (24–60) | 144 (106–261) | 39 |
+| A pool | `735e710f` | 12 (10–14) | 214 (81–490) | 18 |
+| | Local gateway | 14 (12–20) | 138 (96–241) | 19 |
+| | Fixed ranges | 13 (11–15) | 73 (71–198) | 24 |
+
+Fixed ranges match `735e710f`. So today's members are no slower than that release's, despite TLS and reading back, and the whole gap is the route's.
+
+**The default route's pool gave nothing usable, by our mistake.** Its medians were 20 ms to 1.9 s, with rates above the offered one. The new pool dialled one connection at a time, which is too slow for a map with one node. It now dials for each request that waits.
+
+## The third sitting: event loops
+
+What do a gateway's loops and pauses cost a real pool, and do lanes help without a placement that suits them? These hosts withheld only 2 to 10 cores. The pool's rows have five turns.
+
+| A pool | Write p50, ms | Write p99, ms | Busiest host: thousand packets/s; cores | Its gateway, cores |
+| --- | --- | --- | --- | --- |
+| `735e710f` | 7.7 (6.9–8.0) | 17 (17–31) | 19; 1.64 | 0.11 |
+| Default, with four loops | 21.2 (20.2–22.7) | 60 (52–90) | 58; 1.97 | 0.56 |
+| With one loop | 15.3 (14.8–15.7) | 36 (29–39) | 50; 1.78 | 0.41 |
+| **With four, of which a crowd uses one** | 15.6 (15.1–18.8) | 38 (34–49) | 52; 1.81 | 0.47 |
+| The same, with pauses only from 65% of the processors | 15.4 (14.8–18.0) | 43 (38–59) | 56; 1.95 | 0.45 |
+| Local gateway | 9.6 (8.6–11.3) | 29 (19–36) | 19; 1.51 | 0.42 |
+
+Each loop has its own link to every member, so four loops merge fewer packets and wake more often. A bare round trip from a gateway's host took 5 ms with four, 3.5 with one, and 2.3 from the other hosts.
+
+One loop alone would cap the clients who share a few connections, and those carry the main job from one machine. So the first 16 connections are still spread over four loops, and **a crowd gets one loop for every four cores.** That changes nothing from 16 cores up.
+Two loops had cost nearly as much as four in the second sitting, 0.50 cores against 0.55 and 0.37. Moving connections between loops by load would need no such rule, but [a hand-over's barriers would miss them](cost-of-a-read.md#not-built).
+
+The roofline for a pool is four packets a request at the gateway's host, and about 12,000 a second for its own member. That makes 52,000, which is what it has.
+
+With one connection, one machine lost over 2 cores for about half of the four turns, so each turn is listed with the most that any machine lost:
+
+| Write p50 in ms, and cores withheld | | | | |
+| --- | --- | --- | --- | --- |
+| `735e710f` | 7.6 (1.2) | 7.7 (2.1) | 9.4 (2.4) | 7.3 (2.3) |
+| Default | 25 (1.1) | 54 (2.3) | 87 (2.6) | 21 (0.5) |
+| With pauses only from 65% | 21 (1.2) | 64 (2.3) | 86 (2.7) | 19 (1.1) |
+| Lanes, with shards placed as usual | 20 (0.7) | 125 (2.4) | 51 (2.5) | 32 (2.3) |
+| Lanes, with neighbours together | 16 (0.7) | 24 (2.6) | 19 (2.4) | 16 (2.2) |
+
+One starved machine of thirty triples the default's median, and leaves that of `735e710f` alone. Lanes cure that only together with their placement.
+
+## Why the map still has one node
+
+Fixed ranges are the quickest, and lanes come within about twice. Neither is shipped.
+
+| | Fixed ranges | Lanes |
+| --- | --- | --- |
+| Scans | redis-rs [asks one node](one-gateway-a-client.md#what-each-gets-wrong), and silently gets a part of the keys | The same |
+| Order | valkey-glide and redis-rs send a lost node's commands to any other, and then lose their order | The ten ports fail together, but a hand-over of them exists only for redis-py |
+| Clients of 0.5.0 | ioredis refuses a pipeline that spans nodes, which works today | The same |
+| The shrink | Every shard needs a replica on a host that stays. So no replica set leaves whole, and the proof reads about two bytes for each one moved, where it now reads one | No change |
+| Existing clusters | Most of their data would have to move | They gain nothing until it does |
+
+The first two rows are wrong answers, which no latency pays for. A client that wants a low median can use a pool, and a local gateway.
+
+Lanes at a local gateway are the best lead. Its clients never move, and it could show them only to libraries that have been tried with them. New clusters would have to place neighbouring shards together.
+
+Moving primaries off starved hosts was dropped on paper. A write waits for all three replicas, and wakes about five threads at a follower against seven at its primary.
