@@ -44,8 +44,10 @@ const LEAST_SHARE: usize = 2;
 const STEPS_PER_TURN: (usize, usize) = (16, 256);
 
 const PUBLISHED_STEP: usize = 64 << 10;
-/// A machine with many cores gets more loops, which only a crowd of connections uses.
+/// A cluster's first few connections are spread over so many.
 pub const USUAL_LOOPS: usize = 4;
+/// A crowd gets a loop for so many cores. Each loop wakes by itself and sends packets of its own, which a small machine
+/// can't spare. `journal/routes-on-separate-machines.md` has the measurements.
 const CORES_FOR_A_LOOP: usize = 4;
 pub const MOST_LOOPS: usize = 8;
 /// Each usual loop may need a link to each of 1,000 members.
@@ -59,6 +61,8 @@ const UNCOUNTED_PARTS: usize = 5;
 pub struct Limits {
     /// Event loops, each with a thread.
     pub loops: usize,
+    /// The most of them that a crowd of connections uses, while they have room.
+    pub loops_for_a_crowd: usize,
     /// Of clients, logged in or not.
     pub connections: usize,
     /// To members.
@@ -78,6 +82,7 @@ impl Limits {
         Self {
             loops: if affordable < USUAL_LOOPS { wanted.min(affordable) } else { wanted }
                 .clamp(1, MOST_LOOPS),
+            loops_for_a_crowd: (cores / CORES_FOR_A_LOOP).max(1),
             ..limits
         }
     }
@@ -90,7 +95,7 @@ impl Limits {
     fn within(descriptors: usize, buffer_bytes: usize) -> Self {
         let connections = (descriptors / 8 * 5).clamp(8, MOST_CONNECTIONS);
         let links = (descriptors / 4).clamp(4, MOST_CONNECTIONS);
-        Self { loops: 1, connections, links, dials: (links / 4).min(256), buffer_bytes }
+        Self { loops: 1, loops_for_a_crowd: 1, connections, links, dials: (links / 4).min(256), buffer_bytes }
     }
 
     pub fn of_one_loop(self) -> Self {

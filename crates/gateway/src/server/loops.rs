@@ -2,7 +2,8 @@
 //!
 //! Each loop has its own forwarder, session and links, and a connection stays in its loop. One connection can fill
 //! a loop, and nothing says beforehand which will, so a cluster's connections share none while another is free. A crowd
-//! is spread evenly, which lets each loop keep to its own part of the limit on connections.
+//! is spread evenly over as many loops as the machine can spare. It takes others once those have their own part of the
+//! limit on connections.
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
@@ -17,7 +18,7 @@ use super::budget::{Budget, USUAL_LOOPS};
 use super::event_loop::{self, EventLoop};
 use super::{Event, Limits, ServiceId};
 
-/// Each loop sends packets of its own to the members, so a cluster uses more than the usual ones only once each has this many.
+/// Each loop sends packets of its own to the members, so connections count as a crowd once each usual loop has this many.
 const FEW: usize = 4;
 
 /// A loop's place among the gateway's.
@@ -32,6 +33,7 @@ struct Handle {
 pub struct Threads {
     handles: Vec<Handle>,
     logins_in_each: usize,
+    loops_for_a_crowd: usize,
     last_connection: AtomicU64,
 }
 
@@ -49,7 +51,12 @@ impl Threads {
             std::thread::Builder::new().name("gateway".into()).spawn(|| event_loop.run())?;
             handles.push(Handle { queue, waker, connections: AtomicUsize::new(0) });
         }
-        Ok(Self { handles, logins_in_each: limits.of_one_loop().logged_in(), last_connection: 0.into() })
+        Ok(Self {
+            handles,
+            logins_in_each: limits.of_one_loop().logged_in(),
+            loops_for_a_crowd: limits.loops_for_a_crowd,
+            last_connection: 0.into(),
+        })
     }
 
     /// Returns what it was.
@@ -112,15 +119,17 @@ impl Loops {
     }
 
     pub fn place(self: &Arc<Self>, has_links_to_spare: bool) -> Placement {
-        let Threads { handles, logins_in_each, last_connection } = &*self.threads;
+        let Threads { handles, logins_in_each, loops_for_a_crowd, last_connection } = &*self.threads;
         let total = |id: &LoopId| handles[*id].connections.load(SeqCst);
         let own = |id: &LoopId| self.parts[*id].connections.load(SeqCst);
-        let usual = self
-            .all()
-            .take(USUAL_LOOPS)
-            .filter(|id| (own(id) < FEW || !has_links_to_spare) && total(id) < *logins_in_each);
-        let in_loop =
-            usual.min_by_key(own).or_else(|| self.all().min_by_key(total)).expect("there is a loop");
+        let with_room = |count| self.all().take(count).filter(|id| total(id) < *logins_in_each);
+        let affordable = if has_links_to_spare { handles.len() } else { USUAL_LOOPS };
+        let in_loop = with_room(USUAL_LOOPS)
+            .filter(|id| own(id) < FEW)
+            .min_by_key(own)
+            .or_else(|| with_room(affordable.min(*loops_for_a_crowd)).min_by_key(total))
+            .or_else(|| self.all().min_by_key(total))
+            .expect("there is a loop");
         handles[in_loop].connections.fetch_add(1, SeqCst);
         self.parts[in_loop].connections.fetch_add(1, SeqCst);
         self.placed.notify_one();
@@ -198,10 +207,27 @@ impl Drop for Placement {
 mod tests {
     use super::*;
 
+    fn start(loops: usize, loops_for_a_crowd: usize) -> Arc<Threads> {
+        let limits = Limits { loops, loops_for_a_crowd, connections: 4096, ..Limits::of_process() };
+        Arc::new(Threads::start(limits).unwrap())
+    }
+
+    #[test]
+    fn on_a_small_machine_a_crowd_keeps_to_one_loop_until_that_is_full() {
+        let threads = start(4, 1);
+        let loops = Arc::new(Loops::new(threads.clone(), 0));
+        for (count, expected) in [(500, [488, 4, 4, 4]), (1196, [896, 100, 100, 100])] {
+            let _placed = Vec::from_iter((0..count).map(|_| loops.place(true)));
+            assert_eq!(
+                Vec::from_iter(threads.handles.iter().map(|it| it.connections.load(SeqCst))),
+                expected
+            );
+        }
+    }
+
     #[test]
     fn a_few_connections_get_a_loop_each_and_a_crowd_is_spread_evenly() {
-        let threads =
-            Arc::new(Threads::start(Limits { loops: 4, connections: 4096, ..Limits::of_process() }).unwrap());
+        let threads = start(4, 4);
         let [one, other] = [1, 2].map(|service| Arc::new(Loops::new(threads.clone(), service)));
         let place = |loops: &Arc<Loops>, count| Vec::from_iter((0..count).map(|_| loops.place(true)));
         let _few = [place(&one, 1), place(&other, 3)];
@@ -215,8 +241,7 @@ mod tests {
 
     #[test]
     fn only_a_crowd_with_links_to_spare_uses_more_than_the_usual_loops() {
-        let threads = Threads::start(Limits { loops: 8, connections: 4096, ..Limits::of_process() }).unwrap();
-        let loops = Arc::new(Loops::new(Arc::new(threads), 1));
+        let loops = Arc::new(Loops::new(start(8, 8), 1));
         for (connections, has_links_to_spare, used) in [(16, true, 4), (100, false, 4), (100, true, 8)] {
             let _placed = Vec::from_iter((0..connections).map(|_| loops.place(has_links_to_spare)));
             assert_eq!(loops.in_use().count(), used);

@@ -147,7 +147,8 @@ impl Local {
 
         let keyring = Keyring::open(&folder, settings.home.root())?;
         tokio::spawn(keyring.clone().keep_current());
-        let limits = Limits { loops: settings.threads, ..Limits::of_process() };
+        let limits =
+            Limits { loops: settings.threads, loops_for_a_crowd: settings.threads, ..Limits::of_process() };
         let mut gateway = Gateway::start(Role::Local(permit.token), limits, &folder, &keyring)
             .context("cannot start a thread")?;
         logins.time_of_day().into_iter().for_each(|now| gateway.set_time_of_day(now));
