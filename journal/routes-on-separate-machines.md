@@ -111,3 +111,12 @@ The first two rows are wrong answers, which no latency pays for. A client that w
 Lanes at a local gateway are the best lead. Its clients never move, and it could show them only to libraries that have been tried with them. New clusters would have to place neighbouring shards together.
 
 Moving primaries off starved hosts was dropped on paper. A write waits for all three replicas, and wakes about five threads at a follower against seven at its primary.
+
+## The fourth sitting: pauses, the peak, and the pace
+
+In the third, members at 42% of their processors were already pausing, and a local gateway was just past its target. Does a later band close that gap, and what does one loop cost a crowd's peak? The same machines also time the changes to the drain's pace.
+
+## 90 hosts
+
+The seconds appeared only on 90 hosts, after smaller runs had hidden them. A connection there waits for the slowest of 90 members, a gateway has three times the links, and a deletion restarts three times the pods. So the targets for the routes and
+for the main job need the job's own size: 90 hosts, 18 load machines and a control machine, for one sitting.
