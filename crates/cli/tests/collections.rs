@@ -278,6 +278,8 @@ fn a_full_cluster_takes_every_write_that_shrinks_a_collection() {
     });
 
     assert!(is_refused(call(&mut client, "HSET hash c new")));
+    let picks = BTreeSet::from_iter((0..30).map(|_| strings(&call(&mut client, "SRANDMEMBER set 1"))));
+    assert!(picks.len() > 1, "each request has a seed of its own");
     for _ in 0..5 {
         strings(&call(&mut client, "SPOP set 3")).iter().for_each(|member| assert!(members.remove(member)));
     }

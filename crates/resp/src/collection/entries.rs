@@ -13,7 +13,7 @@ const SEARCHES_BEFORE_AN_INDEX: usize = 12;
 /// So few are searched as quickly as they are hashed.
 const FEW: usize = 16;
 /// What a use of the index counts as.
-const STEPS_OF_A_HASH: usize = 16;
+const STEPS_OF_A_HASH: usize = 32;
 
 pub(crate) struct Entries<'a, V> {
     items: Vec<(Word<'a>, V)>,
