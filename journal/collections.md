@@ -141,13 +141,17 @@ That is under a thousandth of what a request costs in all.
 
 ## No stalls
 
-Work on elements is counted toward the request's 1 GiB of reads, at 16 bytes for each element passed over. Twenty-five of the
-worst requests that we could think of were timed on the crowded machine, beside an `MSET` of 320,000 keys, which was already allowed
-and took 363 ms. Most ended within 300 ms. The guesses of two costs were too low:
+Work on elements is counted toward the request's 1 GiB of reads, at 16 bytes for each element passed over. Two dozen of the
+worst requests that we could think of were run in one process, beside an `MSET` of 320,000 keys, which was already allowed.
 
-| Request | Took, ms | Its cost was raised |
-|---|---|---|
-| `SUNION` of one set of 140,000, named 1,000 times | 910 | From 256 to 512 bytes a lookup |
-| 150,000 `HINCRBYFLOAT`s | 452 | From 8 to 32 KiB each |
+| Request | Processor time with parsing, ms |
+|---|---|
+| That `MSET` | 281 |
+| `SUNION` of one set of 140,000, named 1,000 times | 377. It took 910 ms while a lookup counted as 256 bytes, and not 512 |
+| A reply of a million elements | 375 to 440 |
+| A transaction of 150,000 `HINCRBYFLOAT`s | 445. The guess was the sums, but stopping after a quarter as many gained nothing |
+| The others | 11 to 209 |
 
-A reply of a million random members took 144 to 540 ms.
+Pipelines of ten such requests on real processes, at a load average of 190, held another client up for 0.7 to 1.5 s, and caused no
+failover. A member paces requests by the bytes that they read, which for these are few. So they now report their work and their
+replies as well.

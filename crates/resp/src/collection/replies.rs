@@ -16,7 +16,7 @@ pub(super) trait Element: Copy {
 
 impl Element for Word<'_> {
     fn reply(self, keys: &mut Draft) -> Outcome {
-        keys.count_reply(ELEMENT_BYTES + self.len())?;
+        keys.count_element(ELEMENT_BYTES + self.len())?;
         Ok(Reply::Bulk(Bytes::copy_from_slice(self)))
     }
 }
@@ -29,19 +29,19 @@ impl Element for Field<'_> {
 
 impl Element for i64 {
     fn reply(self, keys: &mut Draft) -> Outcome {
-        keys.count_reply(ELEMENT_BYTES).map(|()| Reply::Integer(self))
+        keys.count_element(ELEMENT_BYTES).map(|()| Reply::Integer(self))
     }
 }
 
 impl Element for f64 {
     fn reply(self, keys: &mut Draft) -> Outcome {
-        keys.count_reply(ELEMENT_BYTES).map(|()| Reply::double(self))
+        keys.count_element(ELEMENT_BYTES).map(|()| Reply::double(self))
     }
 }
 
 impl Element for usize {
     fn reply(self, keys: &mut Draft) -> Outcome {
-        keys.count_reply(ELEMENT_BYTES).map(|()| number(self))
+        keys.count_element(ELEMENT_BYTES).map(|()| number(self))
     }
 }
 
@@ -49,7 +49,7 @@ impl<T: Element> Element for Option<T> {
     fn reply(self, keys: &mut Draft) -> Outcome {
         match self {
             Some(element) => element.reply(keys),
-            None => keys.count_reply(ELEMENT_BYTES).map(|()| Reply::Null),
+            None => keys.count_element(ELEMENT_BYTES).map(|()| Reply::Null),
         }
     }
 }

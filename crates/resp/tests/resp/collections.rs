@@ -166,6 +166,16 @@ fn huge_counts_and_repeated_names_get_an_error() {
 }
 
 #[test]
+fn a_member_is_told_of_much_work_or_a_long_reply_from_a_small_collection() {
+    let mut connection = Connection::logged_in();
+    with_numbers(&mut connection, "SADD s", 0..100);
+    for command in ["SRANDMEMBER s -100000".into(), format!("SINTERCARD 1000{}", " s".repeat(1000))] {
+        connection.say(&command);
+        assert!(connection.bytes_given > 1 << 20, "{}", connection.bytes_given);
+    }
+}
+
+#[test]
 fn a_long_transaction_on_one_collection_unpacks_and_writes_it_once() {
     for (write, read) in [
         ("HSET k N v", "HLEN k"),

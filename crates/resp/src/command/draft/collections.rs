@@ -103,9 +103,17 @@ impl<'a> Draft<'a> {
         self.meter
     }
 
-    /// Holds what the meter shows to the limit on reads.
+    /// Holds what the meter shows to the limit on reads. The member paces its requests by it too.
     pub fn count_work(&mut self) -> Result<(), Stop> {
-        self.count_read(self.meter.0.take())
+        let work = self.meter.0.take();
+        self.note_made(work);
+        self.count_read(work)
+    }
+
+    /// Of a reply, which may be far larger than the collection that was read for it.
+    pub fn count_element(&mut self, bytes: usize) -> Result<(), Stop> {
+        self.note_made(bytes);
+        self.count_reply(bytes)
     }
 
     /// `None` unless the key has a collection that is unpacked. Only then are the draft's other maps out of date.

@@ -188,6 +188,10 @@ impl Keys for Shard<'_> {
         Ok(self.now)
     }
 
+    fn note_made(&mut self, bytes: usize) {
+        self.bytes_given += bytes;
+    }
+
     fn watch(&mut self, key: &[u8]) -> u64 {
         self.written.iter().filter(|written| *written == key).count() as u64
     }
