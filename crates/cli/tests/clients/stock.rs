@@ -13,7 +13,9 @@ use redis::RedisResult;
 use redis::cluster::ClusterClient;
 
 use crate::gateways::await_maps;
-use crate::support::{Ebb, Outcome, PATIENCE, Tool, eventually, gateways, items, log_in_as_proxy, text};
+use crate::support::{
+    Ebb, Outcome, PATIENCE, Tool, eventually, gateways, items, log_in_as_proxy, shard_of, text,
+};
 
 /// Sets a key to its own name and reads it back. Returns `ok`, `wrong: ...` or `failed: ...`.
 pub type Round = Box<dyn FnMut(&str) -> String + Send>;
@@ -118,6 +120,12 @@ fn stock_clients_connect_while_the_coordinators_have_no_quorum() {
     let url = ebb.endpoint("db");
     let status = ebb.status("db");
     let voters: Vec<_> = items(&status["coordinators"]).iter().map(text).collect();
+    let shards = ebb.list("shards db");
+    // A shard with two of the coordinators stops, and ioredis waits half a minute for each of its keys.
+    let is_healthy = |key: &String| {
+        let replicas = items(&shard_of(&shards, key)["replicas"]).iter();
+        replicas.filter(|it| voters.contains(&text(&it["member"]))).count() <= 1
+    };
     for (index, voter) in voters.iter().enumerate().skip(1) {
         ebb.ok(&format!("chaos partition {voter} --from {}", voters[..index].join(",")));
     }
@@ -128,7 +136,7 @@ fn stock_clients_connect_while_the_coordinators_have_no_quorum() {
     });
 
     for mut round in [redis_cli(&url), redis_py(&url, "3"), redis_rs(&url), ioredis(&url, "default")] {
-        let mut keys = (0..).map(|number| format!("key:{number}"));
+        let mut keys = (0..1000).map(|number| format!("key:{number}")).filter(is_healthy).cycle();
         eventually("a healthy shard to serve", || (round(&keys.next()?) == "ok").then_some(()));
     }
 }
