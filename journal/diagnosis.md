@@ -31,6 +31,15 @@ processors for a machine that is merely busy, and would miss a narrow affinity o
 The request path gained one addition, for a lookup's cache hit. A sampled request, about one in a thousand under load, also
 has its tag cut out.
 
+The cost of looking, as a share of a core for each of 15 members. These are three alternating runs of 12 s, with a debug build, at a load of about 190:
+
+| | Nobody looks | The page is open, and a scrape comes every 4 s |
+| --- | --- | --- |
+| Idle | 0.44, 0.42, 0.43% | 0.58, 0.57, 0.57% |
+| 3,000 requests/s | 13.3, 14.3, 14.4% | 13.6, 14.6, 14.3% |
+
+Gateways showed no difference. This was not measured with more members. A member's share grows with its links, and not with the cluster.
+
 ## The judgement
 
 Each cause has a test of its own, on a measurement of that cause. So a slow cluster with sound parts gets "no cause found", and
@@ -65,8 +74,9 @@ The first version named four of the six faults first. Seconds until the first fi
 
 The usual p99 leaves out the times that were themselves slow. A plain median or quartile would have made a fault usual within minutes of a start.
 
-## What it can't tell
+## Its limits
 
+- Only the six faults were caused on real processes. A drain, a saturated gateway, stalls, compactions and cold reads are tested on made-up measurements.
 - A gateway times a request from its arrival. A frozen one reports nothing, so the latency of the rest looks good. Hence the flag for silence.
 - A lossy link has quick pings among its slow ones. It is named only once the judge of health has sidelined a member for it.
 - A link between a gateway and a member isn't timed, unless members on those hosts share shards.
