@@ -46,8 +46,8 @@ Each cause has a test of its own, on a measurement of that cause. So a slow clus
 no guess. Findings are then ranked by the delay that they add to a request. One that stops requests comes first, and a heavy drain
 comes before the disks and links that it slows.
 
-Whatever a member times includes its waits for a processor. With all members on one core, an fsync on tmpfs and a ping both took
-milliseconds. So four mean waits are taken off each such time before it is judged.
+Whatever a member times includes its waits for a processor.
+So four mean waits are taken off each such time before it is judged.
 
 Slow links are blamed greedily: the zone with the greatest share of slow links is named, its links are removed, and so on, and then the same for
 members. A threshold alone fails with three slow zones of five, where three quarters of a sound zone's links are slow too.
@@ -58,8 +58,9 @@ The first version named four of the six faults first. Seconds until the first fi
 
 | | Slow disks | Slow zone | Hot tag | Frozen gateway | Full disk | Few processors |
 | --- | --- | --- | --- | --- | --- | --- |
-| First version | 4 | 8 | Second | 14 | Second | 4 |
+| First version | 4 | 8 | Ranked second | 14 | Ranked second | 4 |
 | After the changes below | 4 | 8 | 17 | 9 | 12 | 4 |
+| Another run | 8 | 8 | 4 | 9 | 12 | 8 |
 
 - **Processors were named by the share of time spent waiting,** from 40%. On the crowded machine that was true of healthy members: they
   waited for 43 to 46% of the time, but only 0.4 to 0.5 ms at each turn. On one core it was 86%, and 3.8 ms. The wait at each turn is what a request
