@@ -90,6 +90,9 @@ fields had deadlines. It found no wrong reply of Ebb's, and these of Valkey 9.1,
 - `HGETDEL` takes any word for `FIELDS`.
 - Its Grisu2 writes 2.5e22 as 24999999999999998000000. The test compares such scores as numbers.
 
+The fuzz target `collection` gives any bytes and any commands to a key, and exports and imports what they leave. It ran 3.3
+million inputs, and found nothing.
+
 `regressions/measures/valkey_suite.py` runs Valkey's own tests, and has a reason for each that fails.
 
 | File | Pass | The others need |
