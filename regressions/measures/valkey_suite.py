@@ -25,7 +25,7 @@ REASONS = {
     "Ebb has no MEMORY, OBJECT, TIME, SAVE or SHUTDOWN": r"(?i)command '(memory|object|time|save|shutdown)'",
     "CONFIG changes nothing, and neither it nor CLIENT runs in a transaction": r"this form of CONFIG|inside a transaction",
     "CLIENT has no REPLY, and counts no watches": r"subcommand 'reply'|get_field_in_client_info",
-    "DBSIZE is an estimate": r"COPY basic usage for string",
+    "DBSIZE and the keys of INFO are estimates": r"COPY basic usage for string|\[get_keys r\]",
     "A script with no KEYS has no slot, and so no keys": r"names none in KEYS",
     "A script has limits on its steps, its depth and a call's arguments": r"ran too long|nested too deeply|massive arg",
     "A script has no coroutines and no loadstring": r"basic types metatable|Binary code loading",
