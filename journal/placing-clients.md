@@ -93,7 +93,7 @@ The new build also [batches by load](batching-by-load.md), so the row with one a
 addresses, had 10.8 ms against 11.8 by the default route and 2.3 for 735e710f. So a second hop is not the main cost on this rig, and fixed ranges, which only save that hop, were not built.
 
 **This rig shows no gain from the table by itself.** The busiest host's packets fell by a third with one address too. With 12 hosts, 8 stay, and some gateway gets 3 of 18 addresses either way. The gain is expected where hosts
-outnumber addresses: on 90 hosts the 18 addresses now get 18 gateways. What that does to latency needs separate machines.
+outnumber addresses: on 90 hosts the 18 addresses now get 18 gateways. [Separate machines](routes-on-separate-machines.md) have since shown that gain, and that the guess above about the second hop was wrong.
 
 A run with 2,000 addresses gave no figures. Its 4,000 threads swamped four cores in 735e710f's turn, and we stopped it. The generator now stops its clients together, but that size wasn't tried again. It probably needs many addresses to a thread.
 

@@ -94,9 +94,32 @@ With one connection, one machine lost over 2 cores for about half of the four tu
 
 One starved machine of thirty triples the default's median, and leaves that of `735e710f` alone. Lanes cure that only together with their placement.
 
+## 90 hosts
+
+The seconds appeared only on 90 hosts, after smaller runs had hidden them. A connection there waits for the slowest of 90 members, a gateway has three times the links, and a deletion restarts three times the pods. So the targets for the routes and
+for the main job need the job's own size: 90 hosts, 18 load machines and a control machine, for one sitting.
+
+The build is `bf992b1f`, with the rule for crowds and that day's changes to the drain. Eighteen addresses sent 180,000 requests a second. The hosts withheld 10 to 22 of 436 cores, and up to 2.5 from one machine. Each row has three turns.
+
+| Connections | Route | Write p50, ms | Write p99, ms | Over `735e710f` | Busiest host: thousand packets/s; cores |
+| --- | --- | --- | --- | --- | --- |
+| A pool | `735e710f` | 8.4 (7.8–8.4) | 25 (24–29) | | 20; 1.74 |
+| | Default | 24 (23–25) | 74 (70–77) | 2.9; 3.0 | 58; 1.75 |
+| | Local gateway | 10.0 (9.9–10.6) | 37 (37–40) | 1.19; 1.46 | 20; 1.52 |
+| | Fixed ranges | 10.4 (10.4–11.0) | 45 (37–72) | 1.24; 1.80 | 22; 1.75 |
+| 1 | `735e710f` | 7.5 (7.2–7.7) | 26 (21–26) | | 19; 1.67 |
+| | Default | 45 (33–73) | 150 (89–220) | 6.0; 5.9 | 36; 1.55 |
+| | Local gateway | 36 (17–44) | 114 (59–168) | 4.8; 4.5 | 20; 1.52 |
+| | Fixed ranges | 9.4 (9.3–9.9) | 36 (23–59) | 1.26; 1.40 | 21; 1.91 |
+
+The p99 had been 4,391 ms, and the 18 addresses now got 18 gateways. No request failed. One member was sidelined after one turn, of the local gateway with one connection. **Only the local gateway's median with a pool meets its target.**
+
+A pool is slower here than on 30 hosts, 24 ms against 16. With three times the links, fewer requests share a packet, and the gateway's host has 58,000 a second. A bare round trip from it took 6.7 ms, against 2.6 from the others. A write makes two of those, which is about half of
+the gap. So the limit is that host's tunnel, at about 60,000 packets a second. That is far less than a physical network takes, but no such machines were to hand.
+
 ## Why the map still has one node
 
-Fixed ranges are the quickest, and lanes come within about twice. Neither is shipped.
+Fixed ranges are the quickest, and lanes come within 1.6 to 2.3 times of `735e710f`. Neither is shipped.
 
 | | Fixed ranges | Lanes |
 | --- | --- | --- |
@@ -112,11 +135,9 @@ Lanes at a local gateway are the best lead. Its clients never move, and it could
 
 Moving primaries off starved hosts was dropped on paper. A write waits for all three replicas, and wakes about five threads at a follower against seven at its primary.
 
-## The fourth sitting: pauses, the peak, and the pace
+## Not settled
 
-In the third, members at 42% of their processors were already pausing, and a local gateway was just past its target. Does a later band close that gap, and what does one loop cost a crowd's peak? The same machines also time the changes to the drain's pace.
-
-## 90 hosts
-
-The seconds appeared only on 90 hosts, after smaller runs had hidden them. A connection there waits for the slowest of 90 members, a gateway has three times the links, and a deletion restarts three times the pods. So the targets for the routes and
-for the main job need the job's own size: 90 hosts, 18 load machines and a control machine, for one sitting.
+- **Batching's band.** Members at 40 to 45% of their processors already pause, which probably explains most of the 2 ms between a local gateway and `735e710f`. A later band was better for one connection on quiet hosts, no better for a pool, and worse on contended hosts. So it stays.
+  A later band for members alone is the next thing to time.
+- **What the rule for crowds costs at the peak.** One loop [carried 60,000 lone writes a second](one-gateway-a-client.md#event-loops), and four 180,000. On these machines the tunnel is full long before either. A host of four cores with a quick network will carry less from one address than it did.
+- **2,000 addresses** weren't tried.
