@@ -71,7 +71,7 @@ Reading each new table back has a price where reads are scarce. One run each, on
 Neither cause was traced. A tree keeps its garbage once any of its tables has a pass, which every flush now gives it, so more garbage gathers. The second script caps reads at 15 MB/s and leaves writes free.
 Flushes and merges used to read from the cache there, and now share that cap, so the disks fill and writes are refused. [An earlier attempt](reading-back.md#under-heavy-writes) stalled writes too.
 
-The last row is `experiments/storage/defer-merges-by-one-window.patch`. It also removes the rules that made room for a proof between merges. It helps one script and harms the other, and wasn't timed on the main job, so it hasn't landed.
+The last row also removed the rules that made room for a proof between merges. [A later entry](putting-merges-off.md) goes on from it.
 
 ## What went wrong on the way
 

@@ -27,7 +27,7 @@ Runs are in their order. Latencies are the write p99 in ms, and the worst 5 s le
 
 **There is no gain, and the p99 is worse.** We had expected whole sets to halve the reading, and they do in the simulator. But the fix for
 [bad sectors](bugs/new-table-lands-on-old-bad-sectors.md) reads back all that is flushed or merged, and the load alone now reads 140 to 220 MB/s. On one shared disk that
-probably takes back what the sets gave, and raises the p99 before the shrink. No run has that fix switched off, so the changes' own shares aren't known.
+probably takes back what the sets gave, and raises the p99 before the shrink. No run has that fix switched off, so the changes' own shares aren't known. [That guess was wrong](bytes-of-the-main-job.md).
 
 A first pattern for the time read "1 min 2 s" as 1.0, and made the ratio 1.29. It is 1.04.
 

@@ -60,6 +60,8 @@ traced; merges that fall behind do hold writes back. That design is kept as `exp
 
 ## Putting merges off
 
+[A simpler rule](putting-merges-off.md) has since replaced these.
+
 In that script the fullest member flushes 8 MB/s, and reads 15. Any merging that keeps its garbage steady writes at least 8 more, so no steady state has a moment with nothing unread. The removal has to end within a
 stretch in which garbage grows. Debug builds, on a busy machine:
 
@@ -134,7 +136,7 @@ After the last `drained`, 54 survivors still read 1.83 and 1.95 GB of logs, and 
 | Keep the number and place of the last frame that passed | The checks for gaps, the manifest file and the mirror would each need a second form. Not built. |
 | **Keep the bytes that passed, add the rest up to the last sync, and check the whole as before** | It holds up to a segment in memory, for 4 s. |
 
-That is `experiments/drain/log-end-once.patch`, which hasn't landed yet. The kept bytes end two blocks before the last frame, since the open block has two places. A pass that builds on them is dated by the first, and a later exclusion or an I/O error voids them. Any gap has the segment read from its start.
+The kept bytes end two blocks before the last frame, since the open block has two places. A pass that builds on them is dated by the first, and a later exclusion or an I/O error voids them. Any gap has the segment read from its start.
 A reading stops early only at a header which shows that the last synced frame is behind it, so a log that has lost its end is still read whole.
 
 10 members shrank to 6 with 250 MB under 12,000 writes a second, alternately. These are debug builds on a busy machine, so only the bytes count.
@@ -145,7 +147,9 @@ A reading stops early only at a header which shows that the last synced frame is
 | In the whole shrink | 1,167, 1,131, 1,124 | 1,037, 987, 1,060 |
 | From there to the last `destroyed`, s | 0.73, 0.40, 0.36 | 0.30, 0.53, 0.43 |
 
-In [two runs of the main job](roofline-of-a-shrink.md#the-last-round-of-changes), that time was 0.68 and 0.67 s. It had been 1.6 to 3.1, on another machine.
+In [two runs of the main job](roofline-of-a-shrink.md#the-last-round-of-changes), that time was 0.68 and 0.67 s. It had been 1.6 to 3.1, on another machine. In three alternated pairs for 0.6.0, it went from 1.7 to 1.9 s to 0.4 to 0.8.
+
+The test of this failed one run in eleven on a busy machine. A request that was repeated while its reading ran ordered a second, needless one, which passed the test's entry just before it was spoilt. A reading now starts only if the last began before the request.
 
 ## Past the cache
 

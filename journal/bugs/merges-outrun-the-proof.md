@@ -2,12 +2,13 @@
 
 **Found by** a run of every regression script, at a load average of over 100.
 
-**How it shows.** In `merges_outrun_the_proof`, the removal hadn't ended after 100 s. The members had read 4,543 MiB, and had 85 MiB left. The data was safe, and no write stalled for over 0.8 s.
-The next run took 32 s and read 1,446 MiB, and 0.4.0 took 33 s.
+**How it shows.** `merges_outrun_the_proof` caps reads at 15 MB/s, and overwrites 7.4 MB/s on each member. The removal takes about a minute, and has taken over 100 s. Writes get `OOM`, and stall for 5 to 10 s.
+The data is safe. 0.4.0 took 33 s, with no stall.
 
-**Likely cause.** Merges are [put off](../reading-back.md#putting-merges-off) only until a disk is 90% full, which these small disks are in little over half a minute. A proof that misses that stretch
-must read the merged tables in the next. The failed run's logs weren't kept, so this is unconfirmed.
+**Cause.** Every new table is [read back](new-table-lands-on-old-bad-sectors.md). Flushes take 7.4 MB/s of the cap, and the merges that hold garbage steady take about as much, so the load alone fills the disk.
+The removal adds 300 MB for each member to read, and its comparisons. Garbage then grows until these small disks pass 85%. The coordinators move more shards to even them out, up to three times the bytes in all, and each of those is read too.
 
-**Still open.** Merges now read their own output back, for [another reason](new-table-lands-on-old-bad-sectors.md), and that counts for the proof. It made this script [slower, with long stalls](../comparing-beside-copies.md#putting-merges-off).
+**Still open.** Neither [more garbage, nor less, nor a reading that yields](../putting-merges-off.md#garbage) ends the stalls. The disk can't carry this load and a removal, so writes must slow down.
+They should do so sooner and evenly, by the room that is left, and not at a fixed share of garbage. Merging an unread tree in place of reading it would also halve the garbage, by arithmetic. Neither was built.
 
 **Test.** That script, which is marked as expected to fail, though it mostly passes.

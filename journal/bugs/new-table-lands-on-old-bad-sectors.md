@@ -48,7 +48,7 @@ The file that failed gets holes everywhere but in its unreadable blocks, and is 
 another name may be a table in use. An outage could otherwise fill the disk, so nothing is kept if the identity file can't be read either, if
 over 256 blocks fail, or if there are 256 such files. Safety doesn't rest on these files.
 
-It costs one more read of all that is flushed, merged or copied.
+It costs one more read of all that is flushed, merged or copied. The main job is [no slower for it](../bytes-of-the-main-job.md#the-reading-wasnt-the-cause).
 
 ## What remains
 

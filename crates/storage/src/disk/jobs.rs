@@ -117,6 +117,8 @@ pub struct MergePlan {
     /// No older run exists, so deletions needn't be kept.
     pub is_oldest: bool,
     pub is_urgent: bool,
+    /// Writes may come to wait for it, and a thread can't win back a priority that it has given up.
+    pub is_paid_for: bool,
     /// No table is to have rows on both sides of this rank.
     pub boundary: Option<u64>,
 }
@@ -250,12 +252,14 @@ impl Jobs {
     }
 
     pub fn merge(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, plan: MergePlan) {
-        let MergePlan { is_oldest, is_urgent, boundary } = plan;
+        let MergePlan { is_oldest, is_urgent, is_paid_for, boundary } = plan;
         let merged_bytes = self.merged_bytes.clone();
         let is_called_off = if is_urgent { Arc::default() } else { self.is_called_off.clone() };
         self.start(lane, "ebb-merge", move |writer| {
-            if !is_urgent {
-                give_way();
+            match (is_urgent, is_paid_for) {
+                (true, _) => {}
+                (false, true) => Purpose::Merge.adopt(),
+                (false, false) => give_way(),
             }
             let sources = runs.iter().map(|run| counted(run.all_rows(), &merged_bytes));
             let after = if is_oldest {

@@ -204,6 +204,7 @@ impl DiskStore {
             is_oldest: choice.runs.end == all_runs,
             is_urgent: all_runs >= URGENT_RUNS
                 || self.housekeeping.debt.bytes >= self.limits.window_bytes / 2,
+            is_paid_for: self.housekeeping.merge_policy.priced_percent.is_some(),
             boundary: self.housekeeping.map_sharding.next_boundary(shard).filter(|_| is_large),
         };
         self.jobs.merge(lane, subject, runs.to_vec(), plan);
