@@ -144,6 +144,14 @@ def show(
         *(round(it["writes"]["p99Ms"]) for it in latency["windows"]),
     )
     print(
+        f"passed {report['passed']}, p50 {latency['before']['writes']['p50Ms']:.0f} then",
+        *(round(it["writes"]["p50Ms"]) for it in latency["windows"]),
+    )
+    if costs := report.get("costs"):
+        print(
+            f"read {costs['bytesRead'] / 1e9:.1f} GB, wrote {costs['bytesWritten'] / 1e9:.1f}"
+        )
+    print(
         *(
             f"{it['name'][:9]} {it['seconds']:.1f}"
             for it in report["timeline"].get("steps", [])
