@@ -29,6 +29,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Comparing and reading back beside the copies](comparing-beside-copies.md)
 - [Reading back beside the drain](reading-back.md)
 - [Pacing by bytes](byte-pace.md)
+- [Warming a copy](hot-keys.md)
 - [How a drain ends, and how long it says that will take](ending-a-drain.md)
 - [How many streams a receiver runs](streams-and-latency.md)
 - [A pace for each machine, and moving late copies](machine-pace.md). *Partly replaced by [Pacing by bytes](byte-pace.md)*

@@ -67,11 +67,82 @@ The simulator runs the shipped ceiling, but its links have no queues, so it says
 | The same, with `--slow-source 100` | 181 | 210 | 1.001 | 4.1% |
 | `--disk 250` | 1,346 | 1,380 | 1.001 | 8.1% |
 
+## Noise passed for a cap
+
+On a crowded machine, the rig's large copies stayed at 70 to 90 MB/s under a cap of 250, and the shrink took 3.4 times its roofline. Any stall lowered the ceiling and shortened its steps, so a few hiccups
+held it down for good. Between real machines, a leaver whose neighbours took half of its processors sent at 35 MB/s, which fits but wasn't traced.
+
+`experiments/drain/ceiling_model.py` has a disk with a cap of 250 MB/s, which also stalls for about 15 ms at random. Each cell is the share of the cap that a rule gets, and the percent of the time in which the cap delays a sync.
+
+| Random stalls a second | 0 | 0.5 | 2 | 8 |
+|---|---|---|---|---|
+| Any stall counts, as before | 0.99; 0.6 | 0.89; 0.7 | 0.33; 0.0 | 0.18; 0.0 |
+| Go faster after a stall, and count it only if it can't be made up for | 0.95; 2.5 | 0.94; 2.5 | 0.94; 1.6 | 0.70; 0.3 |
+| Two stalls in a heartbeat count | 0.99; 1.2 | 0.99; 0.7 | 0.95; 0.6 | 0.20; 0.0 |
+| **The same, if they also outlast those at safe rates** | 0.99; 0.9 | 0.99; 0.9 | 0.96; 0.8 | 0.39; 0.1 |
+
+Making up for stalls is the most robust, but it drives the disk into its cap to tell. Two other rules took the longest stall at a safe rate for the noise, or the longest that a thread overslept. Both hid the cap behind
+that figure, and delayed syncs for 5 to 20% of the time. A very noisy disk still gets under half of its cap.
+
+A restart used to forget the ceilings. Between 30 real machines, receivers took 49, 105 and 187 MB/s in the three seconds after every pod was deleted. They are now kept among the marks, with the link's rate.
+
+## The window had three leaks
+
+`ss` showed them, on links of 25 MiB/s.
+
+- A stream that began beside others had a least round trip of 2 to 4 ms, where the link's was 0.01. Its window grew by the queue that it had met. The least round trip is now kept for each source.
+- The kernel lifts the clamp whenever it enlarges the buffer, and we set it again only after a piece of 1 MiB. One stream had 142 KB where the others had 10. It is now set after every read.
+- Eight streams at the floor of six segments were 2.7 ms of queue. The floor is now four.
+
+With processors to spare, `automatic_pace_fills_the_links` passed before (1.5 to 4.0 ms) and after (1.9 to 3.8, 2.2 to 5.1, and 2.0 to 4.6), so **these runs show no sure gain**. Starved of them, a debug build
+still failed it (6 to 56 ms), with its links 61% used. By the code, a low share also passed for a slow link where the round trip is long, and the two spiralled down. The link's rate now fades only while the window isn't what holds it.
+
+## On a quiet machine
+
+`ebb-measure rig disks --value-size 16KiB` and `rig links` ran side by side on 32 idle cores, with the builds alternating. *After* has the new ceiling, the least round trips, and copies that are
+[read back as they arrive](#reading-back-as-the-bytes-arrive). It lacks the clamp after every read, and the ceiling's limit of 1.3 times the highest rate. The first run before met a contended host.
+
+| | `disks`, before | After | `links`, before | After |
+|---|---|---|---|---|
+| Time over the roofline, for a target of 1.25 | 1.53, 1.38, 1.27 | 1.28, 1.28, 1.26 | 1.14, 1.07, 1.07 | 1.06, 1.07, 1.06 |
+| Write p99 before, ms | 13.7, 3.9, 3.5 | 4.3, 3.7, 4.1 | 8.3, 5.8, 7.5 | 6.1, 6.4, 6.8 |
+| The first 5 s, over that | 3.3, 6.6, 8.6 | **16, 16, 20** | 12, 15, 120 | 149, 4.6, 3.1 |
+| The second 5 s | 1.9, 2.6, 1.6 | 3.5, 3.6, 1.7 | 8.1, 2.8, 2.4 | 2.9, 2.7, 2.1 |
+| The worst later window | 1.0, 12, 1.3 | 1.2, 2.2, 1.4 | 1.5, 1.7, 1.2 | 1.5, 1.5, 1.4 |
+| The dry run's error, % | 61, 56, 52 | 1, 1, 2 | 75, 70, 73 | 42, 43, 42 |
+
+**The latency target is missed while the small shards move, and on `disks` the new rule made it worse,** since it waits for a second stall. `experiments/drain/rig_timeline.py` shows four causes.
+
+| When | p99, ms | Cause |
+|---|---|---|
+| The first half second | 10 to 30 on `disks`, and 30 to 165 on `links` | Primaries change, and all streams begin at once with the kernel's first window of 64 KB |
+| From 2.5 to 5 s on `disks` | 20 to 114 | The ceiling meets the cap |
+| While many streams run on `links` | 15 to 35 | Queues |
+| About 1 s in, on `links`, for one client in two runs of six | 350 and 1,250 | Not traced. They look like TCP's timers after a lost packet and a lost SYN. We had suspected the hand-over itself, but `disks` has it too, and no such stall |
+
+## Why a short drain can't meet both targets
+
+**Disks.** A cap saves up about a tenth of a second's bytes, so a climb passes it unnoticed until those are spent. With steps of *s* in each heartbeat, the rate is then about √(0.8 s) too high, and each stall
+lasts that part of 100 ms. Stalls under 5 ms need steps of 0.3%, and from 120 to 250 MB/s those take a minute. The target allows 3 s over the roofline, and 50 ms of stalls in a window. So a member that doesn't know its cap
+misses one or the other. A drain of real size lasts 22 minutes, and pays for that in one window. The ceiling now waits for a heartbeat after a single stall, which should shorten the overshoot, but no quiet machine was free to time that.
+
+Of the 3.2 s over the roofline, the climb takes about 1.2 and the end about 2. The roofline leaves out that the large shard's three holders must each read it whole, besides the small shards that they keep or send.
+
+**Links.** A write crosses ten queues: into its gateway's machine and out of it, and one at each end of four hops. Adding 5 ms leaves each 0.5 ms, which is 60 KB at 1 Gbit/s. Eight streams at their floor have 46 KB, and a
+leaver sends to several receivers. So windows can't hold the target while the links are full. They must stay a tenth empty, with every sender pacing its packets, which needs the link's rate and each sender's part of it. A smaller
+queue than a third wasn't tried, since real round trips vary by more than that, and the window would then starve the copies.
+
+**The dry run** now counts the largest shard that moves, which goes to one receiver. It is right on `disks` only because the assumed 220 MB/s is near that cap. Nothing tells a first dry run what a link carries.
+
+## Reading back as the bytes arrive
+
+A part was read back only once it was whole, so the reading ended a table of 256 MiB after the copy, and more if its own ceiling was late. It is now read as far as each sync has taken it. On the smaller rig, at a load of
+about 150, the time from the last byte to the end fell from 1.3 s to 0.4 and 0.5.
+
 ## What is left
 
-- **Slow links still delay clients.** At 25 MiB/s, `automatic_pace_fills_the_links` passed once and failed once, on a crowded machine. The median write went from 7.3 to 17.5 ms, and from 4.0 to 15.5, with the busiest link 70 to 77% used.
-  Each new stream's first window, and the floor of six segments for each, are milliseconds of queue there. We haven't shown that they are the cause.
-- Measure the rig on an idle machine, with stock socket limits and a round trip of 2 ms.
+- **A large shard over several streams** isn't built. One stream took 26.4 s where its link needs 25.0, and 13.2 where its disk needs 12.0, so more could gain 5 to 9% at most here. At real size a receiver has 46 such shards,
+  and several at once. It would matter where one connection has a lower cap than the link.
+- Measure the rig with stock socket limits and a round trip of 2 ms.
 - Several members on one machine each find their own ceiling and window, so their queues add up until the share falls.
 - The share does little where processors are the limit, since it counts only time at the disk.
-- A ceiling is forgotten at a restart.

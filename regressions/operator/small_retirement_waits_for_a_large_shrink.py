@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
+# Expected to fail in some runs: the host is free after 15 to 18 s, where 16 are allowed.
 """`ebb wait --hosts` must wait for those hosts' data, and not for other members' drains.
 
 While a slow shrink runs, a machine that was to stay is given notice, and is retired. It has a tenth of the data that

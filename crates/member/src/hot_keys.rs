@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::member::Member;
 
 /// The copy waits for the answers.
-const PATIENCE: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Every replica is asked, since the one that served the reads may have handed its shard over for the drain.
 pub async fn warm(member: &Member, request: CopyRequest, copy: &DiskCopy) {
