@@ -77,8 +77,9 @@ They are now stored as distances from the header's deadline, so whatever moves t
 which the key or all its fields are gone, so the store frees such a hash without knowing why. If that is never, it has 2^62 ms.
 A field is judged by the same call as a key, which logs the time before it says that anything has gone.
 
-One gap is left. A backup drops a key that its shard had found expired, but can't see a field. Where a restore makes deadlines
-later, after a jump of the clocks, a field that had expired and was not yet written over is there again for that much longer.
+That left one gap, which we found by reading. A backup drops a key that its shard had found expired, but couldn't see a field. Where a restore makes deadlines
+later, after a jump of the clocks, an expired field was there again for that much longer. So a hash with such deadlines is now unpacked as it leaves its shard's clock,
+in restores and in both kinds of export (`a_field_that_had_expired_stays_gone_though_deadlines_come_out_later`).
 
 ## Beside Valkey
 

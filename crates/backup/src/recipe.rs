@@ -103,7 +103,7 @@ impl Recipe {
             if let Some(value) = row.value.take_if(|value| value.header.deadline.is_some()) {
                 let (_, clock) = self.clocks[self.clocks.partition_point(|(it, _)| it.end <= slot)];
                 let lag = if self.undigested.contains(&owner) { UNNOTED_LAG_MILLIS } else { 0 };
-                row.value = clock.after_jump(lag).in_unix_time(value);
+                row.value = ebb_resp::in_unix_time(clock.after_jump(lag), value);
             }
             match place {
                 // A gap may lie between a piece and the log before it.

@@ -59,7 +59,7 @@ pub fn from_folder(folder: &Path, pattern: Option<String>) -> Result<()> {
         let jump = clock.filter(|it| it.jump_began().is_some());
         let jump = jump.map_or(0, |it| now - it.unix_offset_millis - it.time / 1000);
         let time = LoggedTime::of(clock).after_jump(jump);
-        let value = value.filter(|_| is_wanted(&key)).and_then(|it| time.in_unix_time(it));
+        let value = value.filter(|_| is_wanted(&key)).and_then(|it| ebb_resp::in_unix_time(time, it));
         value.map_or(Ok(()), |value| out.key(&key, &value))
     })?;
     out.mark(&last_mark(out.keys))

@@ -111,8 +111,8 @@ const RECORD_LASTS_MILLIS: i64 = 75_000;
 /// A shard's clock, as its log last had it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoggedTime {
-    millis: u64,
-    unix_offset_millis: i64,
+    pub millis: u64,
+    pub unix_offset_millis: i64,
 }
 
 impl LoggedTime {
@@ -134,7 +134,8 @@ impl LoggedTime {
         if self.millis > 0 && age > RECORD_LASTS_MILLIS { self.after_jump(age) } else { self }
     }
 
-    /// The value with its deadline in Unix time, unless the shard had found it expired.
+    /// The value with its deadline in Unix time, unless the shard had found it expired. It sees only the header, so a
+    /// client's value goes through `ebb_resp::in_unix_time`.
     pub fn in_unix_time(self, mut value: Value) -> Option<Value> {
         if let Some(deadline) = value.header.deadline {
             // No server takes a later `PXAT`.

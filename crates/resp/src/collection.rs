@@ -28,7 +28,7 @@ use ebb_protocol::value::ValueType;
 use serde::{Deserialize, Serialize};
 
 use self::entries::Entries;
-pub use self::export::{commands_for, maker_of};
+pub use self::export::{commands_for, in_unix_time, maker_of};
 pub(crate) use self::list::List;
 pub(crate) use self::packed::{Head, LONGEST_HEAD};
 pub use self::packed::{MAX_COLLECTION_BYTES, fits};

@@ -154,7 +154,7 @@ pub fn live_keys(trees: Vec<(ShardCut, Export)>, pattern: Option<Bytes>) -> Resu
         trees.into_iter().try_for_each(|(cut, tree)| {
             send_all(sink, 0, tree.merged(), |row| {
                 let (slot, row) = own_row(&cut.slots, row)?;
-                let value = Some(cut.time.in_unix_time(row.value?)?);
+                let value = Some(ebb_resp::in_unix_time(cut.time, row.value?)?);
                 let is_wanted =
                     !row.is_token && pattern.as_ref().is_none_or(|it| ebb_resp::matches(it, &row.key));
                 is_wanted.then_some((slot, Row { value, is_token: false, key: row.key }))
