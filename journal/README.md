@@ -74,6 +74,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Restarted coordinators](restarted-coordinators.md)
 - [Expiry: a clock that can't lose data](expiry.md)
 - [Hashes, sets, sorted sets and lists](collections.md)
+- [Lua scripts](scripts.md)
 - [Which time of day a shard goes by](time-of-day.md)
 - [Comparing replicas](comparing-replicas.md)
 - [Each coordinator says why it can't vote](why-there-is-no-leader.md)
