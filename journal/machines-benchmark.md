@@ -163,3 +163,37 @@ Each column is one run, in this order, with the same load generator. Every key r
 | 1 | 40,000, or four of the 18 load machines | 63, 58, 79, 55 | 358 |
 
 So a machine's share is enough here, and a gateway with less queues for seconds instead of refusing, which is the open `overloaded_gateway_times_requests_out`. This doesn't settle the 90 machines: here the links to members are Unix sockets, with no TLS and no tunnel.
+
+## With clients placed by load, and a pace by bytes
+
+These runs shared their machines with [the routes' sittings](routes-on-separate-machines.md), which give the questions. Each column is one run with every pod deleted, on other machines, so only large differences count. Every key read back right,
+51.5 million in the last, and no request failed or had an unknown fate. A load machine had 50 connections that it used in turn, or 17 on 90 hosts. The later two builds have the changes to the pace that the first run led to, and the last was cut just before `99819b1e`.
+
+| | 30 to 18, `64d8845b` | 30 to 18 | 90 to 54 | Target |
+|---|---|---|---|---|
+| GB a member; GB moved | 5; 65 | 4; 52 | 9; 342 | |
+| Shrink, s | 24.4 | 21.0 | 43.4 | |
+| Into each survivor, MB/s | 147 | 138 | 146 | |
+| Plain copy: median; slowest receiver, MB/s | 243; 171 | 125; 104 | 317; 238 | |
+| The shrink's rate over the copy's | 0.86 | 1.33 | 0.61 | 0.9 |
+| The last 1% of the bytes, % of the time | 14 | 19 | 13 | 5 |
+| Last byte to the end, s | 0.7 | 1.5 | 0.8 | 1 |
+| The dry run's estimate, s | 20.1 | 21.7 | 100 | Within 20% |
+| Write p50; p99 before, ms | 23; 78 | 54; 430 | 104; 811 | |
+| Write p99 in the worst 5 s, apart from the deletion's, ms | 365 | 651 | 2,949 | 1.5 times |
+| Longest stall of a slot, s | 1.0 | 2.9 | 4.0 | 2 |
+| Machines that lost about 2 cores to their hosts | 2 | 4 | 0 | |
+
+The plain copy ran with no clients, minutes later, and the second column's was probably slowed by neighbours.
+
+**On 90 hosts the shrink misses every target but the last byte's, and is no quicker than 0.5.0's 38.5 s.** The hosts withheld only 13 to 16 of 436 cores, so they are no excuse.
+
+- **One gateway's host was full before the shrink began.** It used 3.1 of its 4 cores where the other 17 used 2.3, probably because its processor was slower. A bare round trip from it took 24 ms, against 8 from the others. It had a member too, and every connection waits for every member.
+  The table of clients counts requests, and by those this host was no busier than the rest. So it kept its address.
+- **The pace doesn't see the clients' waits.** It stayed at 96 to 98% while the write p99 was 1.6 to 2.9 s. Its calm latency was 61 ms, as members measure it. Meanwhile the gateways' hosts took copies at 130 MB/s through tunnels that were already nearly full, and their round trips went from 8 ms to 19.
+  The write p99 in each 5 s was 1,589, 2,687, 2,949, 1,237 (the deletion), 660, 348, 414, 614 and 166 ms.
+- **The gateways' hosts are the slow receivers.** They took half of the other survivors' 260 MB/s, but whole replica sets give every survivor the same share. That probably explains why the rate fell from 270 MB/s to 180 in the second half, and why the last tenth took 12 s.
+- **The deletion costs about 3 s of the drain.** The last member had opened its shards 0.5 s after the command, but the pace began again from 45%.
+- **Estimates were far too long.** The dry run said 100 s, and the time left was wrong by 93% in the median. On 30 hosts both were close. The cause wasn't traced.
+
+So the bottleneck is the gateways' hosts, both for latency and for the drain's tail. The next steps are to steer their copies and their addresses by their round trips, and to run the job through local gateways, which leave no such host. That run wasn't made.

@@ -99,7 +99,7 @@ One starved machine of thirty triples the default's median, and leaves that of `
 The seconds appeared only on 90 hosts, after smaller runs had hidden them. A connection there waits for the slowest of 90 members, a gateway has three times the links, and a deletion restarts three times the pods. So the targets for the routes and
 for the main job need the job's own size: 90 hosts, 18 load machines and a control machine, for one sitting.
 
-The build is `bf992b1f`, with the rule for crowds and that day's changes to the drain. Eighteen addresses sent 180,000 requests a second. The hosts withheld 10 to 22 of 436 cores, and up to 2.5 from one machine. Each row has three turns.
+The build is `bf992b1f`, with the rule for crowds and the changes to the drain up to `99819b1e`. Eighteen addresses sent 180,000 requests a second. The hosts withheld 10 to 22 of 436 cores, and up to 2.5 from one machine. Each row has three turns.
 
 | Connections | Route | Write p50, ms | Write p99, ms | Over `735e710f` | Busiest host: thousand packets/s; cores |
 | --- | --- | --- | --- | --- | --- |
@@ -116,6 +116,8 @@ The p99 had been 4,391 ms, and the 18 addresses now got 18 gateways. No request 
 
 A pool is slower here than on 30 hosts, 24 ms against 16. With three times the links, fewer requests share a packet, and the gateway's host has 58,000 a second. A bare round trip from it took 6.7 ms, against 2.6 from the others. A write makes two of those, which is about half of
 the gap. So the limit is that host's tunnel, at about 60,000 packets a second. That is far less than a physical network takes, but no such machines were to hand.
+
+[The main job](machines-benchmark.md#with-clients-placed-by-load-and-a-pace-by-bytes) then ran on the same machines, and its p99 was far worse.
 
 ## Why the map still has one node
 
