@@ -1,18 +1,20 @@
 #!/usr/bin/env python3
+# Expected to fail: the members' own logs run out of room.
 """Members that restart on full disks serve reads (CHANGELOG.md).
 
-Three members have 2,048 shards. Other files fill their disks, and each in turn is down for 4 s.
+Three members have 2,048 shards. Other files fill their disks, and each in turn is down for 4 s, three times over.
 With --control the disks have room.
 """
 
 from harness import *
 
+members = int(os.environ.get("MEMBERS", "3"))
 own_mounts()
 with Lab() as lab:
     hosts = ["a-1", "b-1", "c-1"]
     for host in hosts:
-        lab.disk(host, 250)
-    lab.start("--hosts", "a=1,b=1,c=1", mib=5, members=3, coordinators=3, shards=2048)
+        lab.disk(host, 70 + 60 * members)
+    lab.start("--hosts", "a=1,b=1,c=1", mib=5, members=members, coordinators=3, shards=2048)
     junk = [lab.home / "hosts" / host / "volumes" / "junk" for host in hosts if "--control" not in sys.argv]
 
     def fill():
@@ -28,7 +30,8 @@ with Lab() as lab:
     time.sleep(5)
     fill()
     assert not count_unread()
-    for member in lab.members():
+    signal.alarm(280)
+    for member in [*lab.members()][:3] * 3:
         lab.ebb("chaos", "down", member)
         fill()
         time.sleep(4)
