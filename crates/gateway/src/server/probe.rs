@@ -144,17 +144,21 @@ async fn find_slow_gateways(contacts: &Contacts) {
     if contacts.role != Role::Endpoint {
         return;
     }
-    let mut last_seen = BTreeMap::new();
+    let (mut last_seen, mut sealed) = (BTreeMap::new(), BTreeMap::new());
     loop {
         sleep(PAUSE).await;
-        let absent = {
+        let mut absent: BTreeSet<_> = {
             let view = &contacts.outlook.borrow().view;
             last_seen.extend(view.members.iter().filter_map(|it| Some((it.id, gateway(it)?))));
             last_seen.retain(|id, _| view.member(*id).is_some_and(|it| !it.is_leaving));
             let absent = view.members.iter().filter(|it| it.is_up && gateway(it).is_none());
             absent.filter_map(|it| last_seen.get(&it.id).copied()).collect()
         };
+        // A seal may last for days, and each question wakes all of that gateway's loops.
+        sealed.retain(|address, at: &mut Instant| at.elapsed() < VERDICT_LASTS && absent.remove(address));
         let answers = try_each(absent, ask).await.into_iter();
+        let leaving = answers.clone().filter(|it| it.1 == Some(Readiness::Leaving));
+        sealed.extend(leaving.map(|it| (it.0, Instant::now())));
         *contacts.sightings.slow() =
             answers.filter(|it| it.1 == Some(Readiness::Slow)).map(|it| it.0).collect();
     }
