@@ -62,3 +62,37 @@ One may cover for another, so the first two were also switched off together, eig
 
 Three restarts of young members at `0dcc8c01a` stalled writes for 0.92, 0.95 and 1.23 s, against the 0.77 to 0.81 above. The last store was open after 0.70 to 0.77 s, against 0.58 to 0.69, and the last member then waited at most 20 ms for those syncs.
 That was another machine, so the change's cost isn't settled.
+
+## Where the processor time goes
+
+Three restarts of 90 members under 80,000 to 120,000 requests a second were profiled at `64d8845b`, on a crowded machine. Each took 14 to 17 s of processor time, up to the moment when the cluster had converged.
+
+| Work | Seconds | Remark |
+|---|---|---|
+| Replaying logs | 4 to 5 | Reading is a quarter. The rest is spread over a dozen functions that decode, check, hash and insert |
+| The old processes' exits | 0.6 to 2.2 | It was 7 in the main job, above. Four fifths is spinning on two locks |
+| Syncing the files found | 0.6 to 1.3 | The median member also waited 80 to 280 ms for it. [Now only new tables are synced](found-files.md#tables-that-the-last-process-had-synced) |
+| The gateway's backlog | 0.6 to 1.0 | |
+| Agents, the orchestrator and their watches | 1.5 to 2 | |
+
+**The exits have a floor.** A small program made 90 processes with 60 MiB of small pages each, and killed them so many at a time, at real-time priority. Each cell has two runs.
+
+| At a time | Until the last had ended, ms | Processor time, s |
+|---|---|---|
+| 90 | 544, 527 | 16.2, 15.6 |
+| 8 | 444, 472 | 3.4, 3.7 |
+| 4 | 529, 513 | 2.1, 2.0 |
+| 1 | 1,280, 1,376 | 1.3, 1.4 |
+
+So this kernel takes back about 3 million small pages a second, however many cores try. Taking turns would save processor time, but the last member would end no sooner. Only fewer pages can help.
+
+| Way | Heap after 80 s of load, MiB | Of which small pages |
+|---|---|---|
+| As shipped | 76 | 62 |
+| Freed memory is kept for 30 s | 105 | 64 |
+| Only whole huge pages are freed | 98 | 62 |
+| That, and the heap is gathered into huge pages once they are allowed | 102 | 29 |
+
+We had blamed the allocator's holes for the small pages. But most are simply older than the switch: a member allows huge pages once its tables hold 8 MiB, and its heap has 45 by then.
+
+A helper process that shares the member's memory could keep it alive past the restart. We didn't build that: it doubles the processes, and serves only a machine on which dozens of large members die at once.
