@@ -30,6 +30,7 @@ impl Allocator {
     pub fn adapt(&mut self, now: Time, data_bytes: u64, is_overloaded: bool) {
         let has_data = data_bytes >= NOTABLE_DATA_BYTES;
         if is_overloaded || has_data && resident_bytes() >= Some(self.cache_bytes + FRUGAL_FROM_BYTES) {
+            huge_pages::adapt(data_bytes, true);
             if self.frugal_until.replace(now + FRUGAL_FOR).is_none() {
                 set_purge_delay(0);
             }
