@@ -209,7 +209,8 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [The tests of each promise](tests-of-each-promise.md)
 - [Which regression scripts run, and where](scripts-that-run.md)
 - [Each test has loopback addresses of its own](test-addresses.md)
-- [Eleven tests that were loosened](loosened-tests.md)
+- [Tests that were loosened or changed](loosened-tests.md)
+- [A newcomer's trial](a-newcomers-trial.md)
 - [Trying 0.6.0's conversion, creation, storage and headroom](trying-0.6.0-on-old-data.md)
 - [Trying 0.6.0's fixes for clients](trying-the-clients-fixes.md)
 

@@ -1,6 +1,6 @@
-# Eleven tests that were loosened
+# Tests that were loosened or changed
 
-A reading of the history up to 200e88c9, by a model, found eleven. Another model, which had changed none of them, compared each commit with today's test. The scripts that are said to pass were run once, on a debug build.
+A reading of the history up to 200e88c9, by a model, found eleven that were loosened. Another model, which had changed none of them, compared each commit with today's test. The scripts that are said to pass were run once, on a debug build.
 
 | | Commit | Today | Verdict |
 |---|---|---|---|
@@ -15,3 +15,28 @@ A reading of the history up to 200e88c9, by a model, found eleven. Another model
 | T9 | 13845521 | `waiting_reader_is_cut_off` still accepted a refusal. It demands again that every counter is 1, and also that every reply is. Three runs and a control pass. | Restored now |
 | T10 | 88498798 | `secured_fleet` had become looser still, and excused any library's failed scan. Until the host is switched off, it now excuses only those of node-redis and ioredis, which are a known issue with scripts that are expected to fail. After that a scan may fail, as the manual says. It passed one run with its upgrades left out. | Tightened. The rest of the first demand is in those scripts |
 | T11 | 4a386847 | The first case is `growth_leaves_one_address_on_an_old_gateway`, which is expected to fail, and is a known issue. | The case is kept, and the bug is open |
+
+## Tests changed since 5ce1fdd9
+
+A model that had changed none of these read each commit. It ran two of the scripts, on a build of 723df430 and on a release that has their bug. It ran none of the other tests.
+
+| Test | Commit | The change | Verdict |
+|---|---|---|---|
+| `stock_clients_connect_while_the_coordinators_have_no_quorum` | a303f9dc | It tries only keys whose shard has one coordinator at most. It always asked for just one success from each library, and spent its time on shards that the partition stops. | As strict |
+| `write_gets_another_clients_reply` | e5a4a003 | It has three zones, so the far member can't be sidelined. The checks are the same. It still catches the bug: 3 of 5 replies are wrong on 200e88c9, and 0 of 30 today. | As strict |
+| `recover_leaves_a_second_quorum` | f464a2fe | It grows from three members, so that the coordinators share a shard. The checks are the same, and it passes. The old setup finds no such shard today, and the new one finds none on 02cd9fd, in two runs. Only the old script shows the bug there. | As strict by reading, but never seen to fail for its bug |
+| `one_cancel_refuses_writes_for_15_s` | 909ed70b, 2ecf67c8 | Its body is the same, and it is again expected to fail, as at 5ce1fdd9. The fix ran writes twice, and was taken out. | As strict. The bug is a known issue |
+| `generators/hand_overs.py` | c08cfc75, 575ead3f, d29996a4 | It gains a cause and local gateways, and judges writes and scans as before. But it now retries a refused maintenance or retirement for 90 s, whatever the reason, and has 90 s more in all. The new cause runs only with busy clients. | As strict about answers. Looser about refusals |
+| The browser tests in `monitoring.rs` | 5afcabbb, baa6c4e1 | They now fail on any error in the page, and check focus, scrolling and selection. They wait for "p99 unknown", which they had demanded at once. The second commit stopped checking that cells fit at 1280 pixels, and accepts any selected text. | Stricter than at 5ce1fdd9. The new check of width was loosened, and holds only at 375 pixels |
+| `the_busiest_member_is_near_the_mean_if_no_key_forbids_that` | 89cdc03b, 037d3a4f | The new test's bound for writes went from 1.2 to 1.3, and its counts are four times as large. [One case reaches 1.26](balance-by-cost.md), probably at a local minimum. Nothing shows that 1.2 is out of reach, and all 15 cases of writes get the allowance. | Loosened, for a real miss |
+| `noise_in_a_steady_load_does_not_keep_shards_moving` | 037d3a4f | It forbade any return to a set, and any move in the last 5 of 20 reviews. It now allows three moves of a shard, and late moves for 2% of the shards, with 4 seeds in place of 10. | Loosened. The ban on returns was wrong, but the test no longer shows that moves end |
+| `the_small_disks_are_left_and_their_folders_go_from_their_own_mounts` | 3fb4f84b | A large disk must hold twice what a small one does, and not three times. The shares are 24 and 8 shards, so the old bound was the expected value. | Wrong before |
+| `with_too_few_disks_ebb_waits_until_a_person_accepts_the_loss` | 3fb4f84b | It wipes a shard that isn't only on coordinators, with the same checks. It no longer meets the loss of a shard and a quorum together, which cells brought it to. | As strict for its own case |
+| `newcomers_on_one_machine_get_equal_shares_though_their_sources_differ` | c28d669f | It has 250 s in place of 200, since three slow sources need 201 s. The shares are judged as before. | As strict about shares. The growth is really slower |
+| `a_few_hung_disks_are_replaced_and_rebuilt_but_one_that_all_share_is_waited_for` | 525fc128 | It picks five disks that hold no whole shard, with the same times. Such a shard couldn't be rebuilt. | As strict |
+| `a_member_is_not_blamed_for_the_copies_that_it_receives` | 525fc128 | It has more data, so that the copies outlast the watch, as it asserts. | As strict |
+| `trials_grow_rarer_hold_up_no_write_and_end_once_it_is_quick` | 525fc128 | It looks 50 ms later, and demands that the trial still runs then. | As strict, but for those 50 ms |
+| `messages_grow_no_faster_than_the_cluster` | 525fc128 | The larger shrink may take one more order for each shard, after rounding down. [An earlier reading](independent-check.md) found such growth to be real. Two sizes can't show that it has "no direction". The total over all three phases still has no allowance. | Loosened, with no figures |
+| `a_dead_members_repairs_go_to_many_members_though_an_empty_one_has_taken_its_place` | 525fc128 | The same balance is demanded of the plan after the repairs, and the first plan must say that it awaits them. | As strict about the end, which takes two plans |
+
+None of these changes weakens a check of a lost write or a wrong answer.
