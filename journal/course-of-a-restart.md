@@ -96,3 +96,27 @@ So this kernel takes back about 3 million small pages a second, however many cor
 We had blamed the allocator's holes for the small pages. But most are simply older than the switch: a member allows huge pages once its tables hold 8 MiB, and its heap has 45 by then.
 
 A helper process that shares the member's memory could keep it alive past the restart. We didn't build that: it doubles the processes, and serves only a machine on which dozens of large members die at once.
+
+## With huge pages, and fewer syncs
+
+`regressions/measures/restart.py` ran the main job with 4 GB, alternately before (`ba3e6162`) and after, on an idle machine with 32 cores. *After* has the gathered heap, the skipped syncs, and [the control plane's savings](forty-clusters-on-one-machine.md#telling-each-process-less).
+Times are milliseconds from the request, in each of three runs.
+
+| | Before | After | Whose gain it is |
+|---|---|---|---|
+| The last old process has ended | 568, 470, 444 | 162, 254, 322 | Huge pages |
+| The operator recreates the pods | 258, 178, 288 | 101, 172, 120 | Probably the same, since it waited for a core |
+| The last store is open | 970, 921, 997 | 652, 793, 687 | |
+| The median member then waits for its syncs | 185, 173, 158 | 56, 41, 46 | The skipped tables |
+| The last member reaches the leader | 1,072, 993, 1,075 | 701, 810, 705 | |
+| **Every shard has taken a write** | 1,440, 1,380, 1,440 | **1,060, 1,150, 1,070** | |
+| Write p99 in those 5 s | 1,253, 1,163, 1,253 | 864, 975, 881 | |
+| A member's heap, and its small pages, in MiB | 80 to 83; 66 to 68 | 120 to 125; 41 to 43 | |
+
+No run had one change alone, so the last column is read from the steps. These runs have half the main job's data, so they don't compare with its 1.8 s.
+
+**The price is half as much memory again for a busy member,** which is what its heap takes at its peaks anyway. That was why we had left this. We took it now because the limit is unchanged: from 160 MiB beside its cache, a member
+frees small pages at once, as before. The scripts that bound a member's memory still pass.
+
+**The target of 1 s is missed** by 0.06 to 0.15 s. Of what is left, 0.2 s pass before the median pod starts, 0.4 s go to replaying logs on all 32 cores, 0.1 s to the last member and the election, and 0.35 s to the new epochs and the backlog of requests.
+Replaying is the next thing to make cheaper. Nothing was tried there.

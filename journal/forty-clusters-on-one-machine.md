@@ -82,3 +82,44 @@ on 8 shared cores, a release build without it joined in 24 s and then timed out.
 ## Many shards
 
 Both `many_shards` scripts with 16,384 shards still fail, in a release build at a load of 100 to 280. The members' peaks were 343, 316 and 313 MiB. The shrink had moved every byte after its minute, and waited for proofs. Nothing was tried.
+
+## Telling each process less
+
+We profiled the deletion of every pod at `64d8845b`, on a crowded machine.
+
+- **Six clusters of 90** took 44 ms for each member, spread thinly. Dials of dead addresses were an eighth, at 81 a member. Views and addresses were another eighth, and starting the program was 8%.
+- **1,000 members on 1,000 hosts** took 558 ms each, over 44 s. A quarter went to views: a member builds a whole one for its gateway at each change, and the gateway goes through it twice more.
+  Most of the rest was what processes cost at rest, for as long as the restart lasted. So every saving also shortens that.
+
+| Change | Its own gain |
+|---|---|
+| A gateway that has never had a client, and is in no client's map, asks for a view at most once in 3 ms for each member. A connection or a seal ends that wait | With the next row, a gateway's part of a restart at 1,000 fell from 54 ms to 14, and of a shrink from 57 to 18 |
+| Such a gateway dials a dead address twice a second, and a member forgets a coordinator's old address | Dials for each member fell from 44 to 16 at 250, and from 93 to 33 at 1,000 |
+| An agent keeps its disk's meter, which read the list of mounts twice a second, and looks every 0.7 s | That reading was 3% of the profile. With the next row, an agent's part of a shrink fell from 32 ms to 19 |
+| Hosts get other members' addresses in a third as many batches | Not measured alone |
+| The endpoint asks a sealed gateway every 10 s whether it is only slow, in place of twice a second | 51 wake-ups in 3 s, against 330 to 400. `sealed_gateway_never_rests` had been failing |
+
+The price is that a move of clients to an unused gateway may begin up to 0.3 s later among 90 members, and 3 s later among 1,000.
+
+These are single runs of release builds on an idle machine, before (`ba3e6162`) and after. Each size has a host for every member.
+
+| For each member, in a deletion of every pod and a shrink | 250, before | 1,000, before | 250, after | 1,000, after |
+|---|---|---|---|---|
+| Processor time, ms | 113 | 347 | 94 | 185 |
+| Sent over TCP, kB | 164 | 303 | 156 | 255 |
+| The two took, s | 1.7 | 17.2 | 1.7 | 10.7 |
+| Slowest `status`, s | 0.02 | 1.7 | 0.00 | 1.6 |
+
+| 40 clusters of 90, in `fleet_hands_its_hosts_back` | Before | After |
+|---|---|---|
+| Until every cluster answers | 29.7 s | 16.5 s |
+| Processor time | 875 s | 474 s |
+
+That is 54% of the same sitting's figure, and 71% of the earlier 668 s, so the target of half is missed. Both runs were stopped there, so we didn't count their `UNCERTAIN` replies. At 16 s there must still be some.
+
+**The cost isn't flat.** It doubles from 250 members to 1,000, where it had tripled, and the target allows 1.5 times at 2,000. That size doesn't fit one machine: 1,000 hosts have 22,000 threads, and the kernel allowed 32,768.
+
+- A member and its host take about 8 ms a second at rest, on a crowded machine. On one machine a larger change lasts longer, so that alone is up to 70 of the 91 ms that each member adds.
+- Every host still learns every address, and every member still hears of every other. A quorum that resumes must hear from all members, and a lease weighs them all, so neither list can simply be cut. We didn't redesign those.
+
+`benches/fleet.rs` now also times the fleet's `status` among 3,600 hosts. That step has not been run.

@@ -45,3 +45,35 @@ and the slow zone is emptied beside them. The leader makes one more pass over th
 
 `FAULT=hung-disk` ran once at `21805669`, on an idle machine with 32 cores. The leavers' volumes went after 39 s, and the cluster converged after 53 s, with no person. None of 8,983,888 writes
 and 1,797,752 reads failed, was uncertain or was wrong, and every write read back. The longest stall was 2.2 s. The write p99 was 2.0 to 2.2 s in three windows of 5 s, and 75 to 215 ms in the other nine.
+
+## A zone that falls silent
+
+Silence was put up with for 20 times the median member's longest sync, which is 1.6 to 2.7 s in the drain above. But load makes members late in every zone. So now a whole zone of at least three hosts gets only the usual 1.2 s,
+if no other member has been silent lately. Waits for a core still stretch that. In the model, with syncs of 150 ms, such a zone is failed over within 1.5 s, where its members would each have had 3.
+
+On real processes **we couldn't show the gain.** With 90 members, 180,000 requests a second and 1.5 GB, on an idle machine, the disks were too quick to stretch the old limit. Each row is one run, and the members came back after 12 s.
+
+| Fault | Longest stall | Write p99 in each 5 s, ms |
+|---|---|---|
+| A zone's members freeze, before | 1.4 s | 128, 315, **1,335**, 97, 243, 172, 161 |
+| The same, after | 1.5 s | 225, 145, **1,425**, 97, 397, 162, 30 |
+| A zone's members crash | 1.5 s | 119, 115, **197**, 84, 823, 1,475, 187 |
+
+So the crash itself cost little, and p99 was normal 5 s after each fault. **The crashed zone's return stalled writes for longer than the target of 1 s.** We haven't traced that.
+
+## Every fault again
+
+These ran at `46b8274c`, with 30 members, 400 MB and 12,000 requests a second, on a debug build at a load of 90 to 170. So the stalls say little. No answer was wrong, and every write read back.
+
+| Fault | Longest stall, s |
+|---|---|
+| Every pod is deleted | 1.5 |
+| That, and a slow zone | 1.8 |
+| That, and a hung disk | 2.7 |
+| A power cut | 9.4 |
+| A survivor's death | 0.2 |
+| A zone's crash | 0.5 |
+| A silent zone | 1.5 |
+| Twice the peak, and every pod deleted | 10.2 |
+
+The power cut first failed the script, which expected every leaver's volume to go. A second run showed why: the dead member had left in place of a leaver of its zone, as it should. The script now allows for that one.

@@ -87,7 +87,9 @@ with Lab() as lab:
             strike(leavers)
         else:
             lab.children.append(subprocess.Popen([EBB, "--home", lab.home, "delete", "pods", "--all"]))
-        lab.expect(lab.until(lambda: not leavers & set(lab.get("volumes")), left(), 1), "the leavers' volumes go")
+        # A leaver may stay in place of the member that the power cut took.
+        have_gone = lambda: len(leavers & set(lab.get("volumes"))) <= (FAULT == "power-cut")
+        lab.expect(lab.until(have_gone, left(), 1), "the leavers' volumes go")
         took = time.monotonic() - began
         lab.converges(max(1, int(left())), MEMBERS * 3 // 5)
         converged = time.monotonic() - began
