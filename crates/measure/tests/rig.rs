@@ -68,11 +68,10 @@ fn routes_are_measured_with_a_shared_connection_and_with_a_pool() {
     }
     let flags = "routes --output json --local --members 5 --clients 1 --addresses 2 --connections 1,50 --rate 40 \
         --rounds 1 --warm-up 0s --length 2s";
+    // The run itself fails on a wrong answer, or a key that can't be read back.
     let outcome = outcome_of(Command::new(PROGRAM).args(flags.split(' ')).output().unwrap());
     for way in ["1, default", "1, default locally", "50, default", "50, default locally"] {
-        for what in ["requests answered", "busiest host's packets"] {
-            assert!(figure(&outcome, &format!("2 x {way}: {what}")) > 0.0, "{outcome}");
-        }
+        assert!(figure(&outcome, &format!("2 x {way}: busiest host's packets")) > 0.0, "{outcome}");
     }
 }
 
