@@ -13,6 +13,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Latency in the main job](main-job-latency.md)
 - [The main job through faults, at its real size](main-job-through-faults.md)
 - [The roofline of a shrink](roofline-of-a-shrink.md)
+- [Every byte of the main job](bytes-of-the-main-job.md)
 - [What limits the drain](what-limits-the-drain.md)
 - [The first second of a shrink](first-second-of-a-shrink.md)
 - [The course of a restart](course-of-a-restart.md)
@@ -115,6 +116,9 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Files that a process finds](found-files.md)
 - [Hashes of rows in memory](rows-in-memory.md)
 - [Deep members, and running out of room](deep-members.md)
+- [A cold start](cold-start.md)
+- [Long keys stay out of the index](long-keys.md)
+- [Putting merges off](putting-merges-off.md)
 - [What held up a member's requests](read-ahead.md)
 - [The event loop doesn't wait for the disk](loop-never-waits.md)
 
@@ -174,6 +178,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [One judgement of a cluster](judgement.md)
 - [Metrics from members and the operator](metrics.md)
 - [Seeing what clients see](seeing-clients.md)
+- [Naming the cause of slow requests](diagnosis.md)
 
 ## Security
 
