@@ -67,6 +67,9 @@ The simulator runs the shipped ceiling, but its links have no queues, so it says
 | The same, with `--slow-source 100` | 181 | 210 | 1.001 | 4.1% |
 | `--disk 250` | 1,346 | 1,380 | 1.001 | 8.1% |
 
+**With that limit** (`--read-back`, 1,000 MB/s shared among a member's copies), the first two rows take 209 and 234 s. With the changes below they take 210 and 240, and the disks 1,375. So the second target is missed.
+We first blamed those changes for the 30 s, and only then ran the code before them. At a third of the size the copies keep the leavers' links full, apart from the deletion and the tail. What the rest of the time goes to at full size wasn't traced.
+
 ## Noise passed for a cap
 
 On a crowded machine, the rig's large copies stayed at 70 to 90 MB/s under a cap of 250, and the shrink took 3.4 times its roofline. Any stall lowered the ceiling and shortened its steps, so a few hiccups
@@ -141,6 +144,7 @@ about 150, the time from the last byte to the end fell from 1.3 s to 0.4 and 0.5
 
 ## What is left
 
+- On [90 real machines](machines-benchmark.md), the pace stayed at 96 to 98% while clients' p99 was 1.6 to 2.9 s. Members don't see a wait that is outside them.
 - **A large shard over several streams** isn't built. One stream took 26.4 s where its link needs 25.0, and 13.2 where its disk needs 12.0, so more could gain 5 to 9% at most here. At real size a receiver has 46 such shards,
   and several at once. It would matter where one connection has a lower cap than the link.
 - Measure the rig with stock socket limits and a round trip of 2 ms.

@@ -48,8 +48,8 @@ These are seconds in `ebb-drain-sim --writes 50` on uneven machines, with the pr
 | To spread every receiver's streams | 1,690; 1,404 | | 31.1 |
 | In place of a slow source, for a receiver's last four copies | | | 32.1 |
 
-The chosen row's last two figures had the last row's rule too, which gained nothing by itself and was dropped. On even machines at 10 Gbit/s the rule took 215 s to 210. With one leaver at 100 MB/s it took 218 to **240**, nearly all
-of it in the last 1% of the bytes, and we didn't find why.
+The chosen row's last two figures had the last row's rule too, which gained nothing by itself and was dropped. Without it, two seeds of `--named` took 1,667 s on average, and 1,388 for the drain. With 1.5 in place of 1.2, the first two columns were 1,727 and 804. On even machines at 10 Gbit/s the rule took 215 s to 210. With one leaver at 100 MB/s it took 218 to **240**, nearly all
+of it in the last 1% of the bytes. That may be the seed's luck, since the code from before all these changes took 234.
 
 **Named hosts still drain more slowly than with 0.5.0,** which took 891 s to the last byte. The slowest simulated machine takes in 84 MB/s, so its even share of 133 GB needs 1,580 s, before it reads anything back. To end sooner it must pass
 shards on. Each of those keeps two replicas where they are, so every other receiver for it is a new replica set. 0.5.0 ended with 633 sets, and this ends with about 70. No choice of sources changes that.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail: on such disks the estimates are two to five times too long.
 """Five members shrink to three on disks so slow that reading back takes longer than copying.
 The dry run, and `status` a quarter and half of the way, must foresee the end within 20%.
 
