@@ -211,6 +211,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [How answers are checked](checking-answers.md)
 - [Crashing real processes at an exact step](crashing-at-a-step.md)
 - [The independent check](independent-check.md)
+- [Trying scripts, collections and the faster shrink](trying-scripts-and-the-faster-shrink.md)
 - [The tests of each promise](tests-of-each-promise.md)
 - [Which regression scripts run, and where](scripts-that-run.md)
 - [Each test has loopback addresses of its own](test-addresses.md)
