@@ -97,15 +97,17 @@ pub async fn observe(home: &Home, only: Option<&str>) -> Vec<Database> {
     join_all(
         known
             .into_iter()
-            .map(async |(name, (served, keyring))| Database::new(name, ask(served, &keyring).await)),
+            .map(|(name, (served, keyring))| async move { Database::new(name, ask(served, &keyring).await) }),
     )
     .await
 }
 
+async fn may_listen(address: std::net::SocketAddr) -> bool {
+    !matches!(timeout(DIAL_PATIENCE, TcpStream::connect(address)).await, Ok(Err(_)))
+}
+
 async fn ask(Served { access, members, .. }: Served, keyring: &Keyring) -> Option<Observation> {
     // A search for the leader would use up all its time on an installation that is stopped.
-    let may_listen =
-        async |address| !matches!(timeout(DIAL_PATIENCE, TcpStream::connect(address)).await, Ok(Err(_)));
     let dials =
         stream::iter(members.addresses.values().copied()).map(may_listen).buffer_unordered(DIALS_AT_ONCE);
     if !dials.any(ready).await {
