@@ -79,7 +79,7 @@ Two builds ran alternately on another such machine. Both put merges off. The sec
 | Write p99 before, ms | 29, 36, 34 | 36, 30, 33 |
 | In the best and the worst 5 s, apart from the deletion's outage | 64 to 104, 57 to 137, 57 to 113 | 55 to 95, 60 to 88, 56 to 117 |
 
-- **Merges.** The load writes 260 MB/s where it wrote 380, and the loading takes 65 s where it took 107. The disk had no slow spell in any of the six shrinks. But it was another machine, so these runs alone don't show how much of the 27 s is the change's. [The release's timing](main-job-figures.md) has both on one.
+- **Merges.** The load writes 260 MB/s where it wrote 380. The disk had no slow spell in any of the six shrinks, and we first took the 27 s for the change's gain. **Most of it was the machine.** In [the release's timing](main-job-figures.md), on a third, the slow spells were back, the loading took 109 s again, and the shrink 45 to 61 s.
 - **The log's end** saves 1.2 s.
 - **Copies that yield more** were meant for slow spells, and met none. They moved the last byte later in all three pairs, so the governor stays as it was.
 

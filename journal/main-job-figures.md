@@ -31,6 +31,31 @@ probably takes back what the sets gave, and raises the p99 before the shrink. No
 
 A first pattern for the time read "1 min 2 s" as 1.0, and made the ratio 1.29. It is 1.04.
 
+## After merges were put off, and the log's end read once
+
+These ran under `experiments/drain/watch.py`. The new build lacks the later change to members' huge pages.
+
+| Runs in their order | `5da9cb93` | `7852ecfe` |
+|---|---|---|
+| Request until converged, s | 57.8, 45.4, 61.2 | 68.7, 59.7, 60.9 |
+| Last `drained` to last `destroyed`, s | 0.7, 0.9, 1.8 | 2.6, 2.5, 3.3 |
+| Deletion until every shard takes writes, s | 1.7, 1.5, 1.6 | 2.7, 1.8, 1.5 |
+| Write p50 beforehand, ms | 38, 22, 22 | 93, 36, 21 |
+| Write p50 in the shrink's median 5 s, ms | 97, 48, 94 | 890, 86, 82 |
+| Write p99 beforehand, ms | 82, 44, 37 | 291, 143, 32 |
+| Write p99 in the shrink's median 5 s, ms | 243, 146, 162 | 1,934, 312, 283 |
+| Write p99 in its worst 5 s, apart from the deletion's, ms | 918, 264, 326 | 6,324, 750, 782 |
+| The device read, GB | 20.9, 20.4, 20.8 | 25.6, 26.6, 27.9 |
+| The device wrote, GB | 24.4, 22.2, 25.6 | 26.7, 25.0, 25.3 |
+
+**The median time is 0.95 of the old one, and the ranges overlap, so that is no sure gain.** The p99 in the median 5 s is lower in every pair, but it is still 3 to 4 times that before, and the worst is 6 to 11 times. The target is 1.5.
+Every check held in all six runs. The host withheld 140 and 73 processor-seconds from the first two old runs, and 6 to 37 from the others.
+
+**What the disk needs.** In every run it had slow spells of 250 to 340 MB/s, and over the new build's shrinks it wrote 420 to 490. The bare disk, timed after the last run, wrote 19 GB at 1,450 MB/s and only then fell to about 440, for two seconds.
+At 440 MB/s, less the load's 200, the copies need 48 s, and the runs took 1.2, 0.9 and 1.3 times that. So short a sample doesn't settle whether the target of 1.2 is met.
+
+On another machine, whose disk never slowed, [builds with the same storage changes](bytes-of-the-main-job.md#what-the-changes-gained) took 29 to 37 s, against about 28 for that disk. No old build ran there.
+
 ## The restart
 
 With 1 GB and 40,000 writes/s on 16 cores, `5ce1fdd9` took writes 1.2 s after the deletion. The last old process had gone after 0.32 s, the last new one had started after 0.51 s, and the last store was open after 0.80 s.

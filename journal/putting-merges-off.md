@@ -47,6 +47,6 @@ Debug builds, at a load of 110 to 150. Each figure is one run.
 The last row is `experiments/storage/reading-back-yields.patch`. We had expected it to shorten the stalls, and it only kept the disks full for longer.
 
 Two of seven runs of `long_drain` with these rules failed, with stalls of 20 and 4.7 s. Their logs weren't kept. A merge that isn't urgent ran at a low priority, and kept that when
-writes came to wait for it, so on so busy a machine it may have starved. A merge that begins while writes pay now keeps its priority.
+writes came to wait for it, so on so busy a machine it may have starved. A merge that begins while writes pay now keeps its priority. Six runs then passed, with no stall over 0.4 s, though at a lower load of 50 to 140.
 
 [The second script's stalls remain](bugs/merges-outrun-the-proof.md).
