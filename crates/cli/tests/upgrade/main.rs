@@ -189,8 +189,10 @@ fn no_client_and_no_restore_writes_a_collection_before_the_finalize() {
     });
     ebb.ok("upgrade --finalize");
     eventually("the restore", || (ebb.status("copy")["converged"] == true).then_some(()));
-    assert_eq!(write(&ebb, "copy"), Integer(2));
-    eventually("a write", || (write(&ebb, "db") == Integer(1)).then_some(()));
+    // Each process learns of the finalize in its own time, and refuses the command until then.
+    let is_early = |reply: &ebb_check::Value| matches!(reply, Error(error) if error.contains("`ebb upgrade --finalize`"));
+    let first_write = |name| eventually("a write", || Some(write(&ebb, name)).filter(|it| !is_early(it)));
+    assert_eq!((first_write("copy"), first_write("db")), (Integer(2), Integer(1)));
 }
 
 fn tables_without_parity(ebb: &Ebb) -> Vec<u8> {
