@@ -1,11 +1,10 @@
 //! A store that is lost or put back, on real processes.
 
-mod support;
-
 use std::fs;
 
 use serde_json::Value;
-use support::{Ebb, check, eventually, items, text};
+
+use crate::support::{Ebb, check, eventually, items, text};
 
 const THREE: &str = "members: 3, coordinators: 3, shards: 4";
 const SIX: &str = "members: 6, coordinators: 3, shards: 8";
@@ -90,8 +89,9 @@ fn a_host_that_slept_through_a_destruction_does_not_decide_what_a_lost_store_ado
     let (load, pods) = (ebb.load("db", 1), ebb.member_pods());
 
     let agents = field(ebb.list("get hosts"), "pid");
-    let signal_agents =
-        |signal| agents[..3].iter().for_each(|pid| support::signal(support::number(pid) as i32, signal));
+    let signal_agents = |signal| {
+        agents[..3].iter().for_each(|pid| crate::support::signal(crate::support::number(pid) as i32, signal))
+    };
     signal_agents(rustix::process::Signal::STOP);
     ebb.ok("chaos kill orchestrator");
     fs::remove_file(ebb.home().join(STORE)).unwrap();
@@ -142,13 +142,13 @@ fn an_old_store_restarts_no_member_and_is_not_called_converged_before_the_hosts_
     ebb.wait("db");
     assert_eq!(field(ebb.member_pods(), "pid"), pids);
 
-    let agent = support::number(&ebb.list("get hosts")[2]["pid"]) as i32;
+    let agent = crate::support::number(&ebb.list("get hosts")[2]["pid"]) as i32;
     ebb.ok("chaos kill orchestrator");
-    support::signal(agent, rustix::process::Signal::STOP);
+    crate::support::signal(agent, rustix::process::Signal::STOP);
     std::thread::scope(|scope| {
         scope.spawn(|| ebb.ok("up"));
         let status = eventually("an answer", || Some(ebb.run("status db")).filter(|it| it.code == Some(0)));
-        support::signal(agent, rustix::process::Signal::CONT);
+        crate::support::signal(agent, rustix::process::Signal::CONT);
         assert!(status.stdout.contains("to rejoin"), "{}", status.stdout);
     });
 }
@@ -255,14 +255,14 @@ fn a_pause_holds_without_the_operator_and_says_how_far_it_was_saved() {
     ebb.create("db", &format!("{SIX}, drainRate: 8KiB"));
     check(ebb.load("db", 1));
     ebb.ok("scale db --members 3");
-    let moved = || support::number(&ebb.status("db")["drain"]["bytesMoved"]);
+    let moved = || crate::support::number(&ebb.status("db")["drain"]["bytesMoved"]);
     eventually("some data to move", || (moved() > 0).then_some(()));
     ebb.ok("chaos freeze operator");
     let pods = field(ebb.list("get pods"), "pid");
     let hosts = ebb.list("get hosts");
     let signal_agents = |signal| {
         let others = hosts.iter().filter(|host| host["zone"] != "a");
-        others.for_each(|host| support::signal(support::number(&host["pid"]) as i32, signal));
+        others.for_each(|host| crate::support::signal(crate::support::number(&host["pid"]) as i32, signal));
     };
     signal_agents(rustix::process::Signal::STOP);
     let warnings = ebb.fails(1, "pause db");
@@ -273,7 +273,7 @@ fn a_pause_holds_without_the_operator_and_says_how_far_it_was_saved() {
         std::thread::sleep(std::time::Duration::from_secs(3));
         (moved() == before).then_some(())
     });
-    assert!(support::number(&ebb.status("db")["drain"]["bytesLeft"]) > 0);
+    assert!(crate::support::number(&ebb.status("db")["drain"]["bytesLeft"]) > 0);
     assert_eq!(field(ebb.list("get pods"), "pid"), pods, "it took a new operator");
     ebb.ok("chaos heal");
 }

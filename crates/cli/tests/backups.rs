@@ -1,7 +1,5 @@
 //! Backups to a folder, restores and exports, on real processes. The regression scripts add S3, and load.
 
-mod support;
-
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -11,8 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use ebb_check::{Connection, Value};
 use jiff::Timestamp;
-use support::{Ebb, eventually, log_in_as_proxy, noise, number, text};
 use tempfile::TempDir;
+
+use crate::support::{Ebb, eventually, log_in_as_proxy, noise, number, text};
 
 const SMALL: &str = "members: 3, coordinators: 3";
 

@@ -1,14 +1,13 @@
 //! Hashes, sets, sorted sets and lists on real processes: through all that moves or copies data, and on a full cluster.
 
-mod support;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use ebb_check::{Connection, Value};
-use support::{Ebb, PATIENCE, Tool, eventually, items, log_in_as_proxy, noise, text};
+
+use crate::support::{Ebb, PATIENCE, Tool, eventually, items, log_in_as_proxy, noise, text};
 
 /// Each type, with the commands that make and read a key `K`.
 const TYPES: [(&str, &str, &str); 5] = [

@@ -1,14 +1,13 @@
 //! The JSON shapes and exit codes that users' scripts rely on.
 
-mod support;
-
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
 use ebb_check::Value as Reply;
 use serde_json::{Value, json};
-use support::{BINARY, Ebb, Outcome, document, items, number, text};
+
+use crate::support::{BINARY, Ebb, Outcome, document, items, number, text};
 
 const HOSTS: &str = "a=2,b=1,c=1,d=1,e=1";
 
@@ -180,7 +179,7 @@ fn two_homes_run_side_by_side_and_home_may_come_anywhere_on_the_line() {
     let load = second.load("payments", 1);
     first.ok("down");
     assert!(first.processes().is_empty());
-    assert_eq!(support::check(load).counts.failed, 0);
+    assert_eq!(crate::support::check(load).counts.failed, 0);
 }
 
 #[test]
@@ -207,7 +206,7 @@ fn following_commands_print_what_happens_later_and_end_quietly_when_their_reader
     ebb.ok("scale payments --members 6");
     ebb.wait("payments");
     for (mut child, ..) in followers {
-        assert!(support::eventually("a follower to end", || child.try_wait().unwrap()).success());
+        assert!(crate::support::eventually("a follower to end", || child.try_wait().unwrap()).success());
     }
 }
 
@@ -219,12 +218,12 @@ fn bench_fails_when_an_acknowledged_write_is_taken_away_behind_its_back() {
     let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
     assert!(progress.any(|line| line.unwrap().contains("reads, 0 wrong")), "the load never started");
-    let mut vandal = support::log_in_as_proxy(&ebb.endpoint("payments"));
+    let mut vandal = crate::support::log_in_as_proxy(&ebb.endpoint("payments"));
     let Ok(Reply::Array(page)) = vandal.call(&["SCAN", "0"]) else { panic!("SCAN failed") };
     let Reply::Array(keys) = &page[1] else { panic!("{page:?} is no page of keys") };
     assert_eq!(vandal.call(&["DEL", keys[0].text().unwrap()]).unwrap(), Reply::Integer(1));
 
-    support::signal(bench.id() as i32, rustix::process::Signal::INT);
+    crate::support::signal(bench.id() as i32, rustix::process::Signal::INT);
     let outcome = Outcome::from(bench.wait_with_output().unwrap()).exited(1, "bench");
     assert!(outcome.stdout.contains("keys: 1 wrong"), "{outcome:?}");
     assert!(progress.any(|line| line.unwrap().contains("the check failed")));

@@ -1,7 +1,5 @@
 //! A replicated orchestrator, on real processes. A home with a loopback address of its own stands for a machine.
 
-mod support;
-
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{Read, Write};
@@ -14,7 +12,8 @@ use ebb_api::{Client, Home, Reply, Request};
 use ebb_protocol::admin::Proof;
 use rustix::process::Signal;
 use serde_json::Value;
-use support::{Ebb, Outcome, STAGES, Tool, check, eventually, number, signal, text};
+
+use crate::support::{Ebb, Outcome, STAGES, Tool, check, eventually, number, signal, text};
 
 const SMALL: &str = "members: 3, coordinators: 3, shards: 4";
 
@@ -136,7 +135,7 @@ fn a_shrink_finishes_after_the_leaders_machine_is_destroyed_and_every_pod_is_del
     let password_and_port =
         |url: &str| (url.split('@').next().unwrap().to_owned(), url.rsplit(':').next().unwrap().to_owned());
     assert_eq!(password_and_port(&moved), password_and_port(&url));
-    assert!(!support::gateways(&moved).is_empty());
+    assert!(!crate::support::gateways(&moved).is_empty());
 
     // Its replacement takes its place, so that one more machine can be lost.
     let survivor = format!("https://{}", text(&leader(&site.person)["address"]));
@@ -506,7 +505,7 @@ fn controllers_agree_on_a_new_clusters_endpoint_at_once_and_any_of_them_serves_t
     for (name, endpoint) in names.iter().zip(endpoints) {
         first.wait(name);
         assert_eq!(first.endpoint(name), endpoint);
-        assert!(!support::gateways(&endpoint).is_empty());
+        assert!(!crate::support::gateways(&endpoint).is_empty());
     }
     eventually("the watch to see them", || {
         fs::read_to_string(&seen).unwrap().contains("three").then_some(())

@@ -1,13 +1,12 @@
 //! Copies between real processes go on through faults, and end under any load and any cap.
 
-mod support;
-
 use std::fs;
 use std::time::Duration;
 
 use ebb_check::{Bench, Workload};
 use serde_json::Value;
-use support::{Ebb, eventually, items, number, steady, text};
+
+use crate::support::{Ebb, eventually, items, number, steady, text};
 
 /// One shard, and a second host in each zone for a replacement.
 fn one_shard(mebibytes: u64) -> (Ebb, Bench) {
@@ -63,7 +62,7 @@ fn a_copy_stands_still_in_a_pause_and_goes_on_where_it_was() {
     ebb.wait("db");
     let moved = drain(&ebb, "bytesMoved");
     assert!(moved < least * 5 / 4 && !replicas(&ebb).contains(&leaver), "{moved} bytes for {least}");
-    support::check(load);
+    crate::support::check(load);
 }
 
 #[test]
@@ -90,7 +89,7 @@ fn a_copy_goes_on_through_a_pause_or_restart_of_each_member_and_of_all_of_them()
     let moved = drain(&ebb, "bytesMoved");
     assert!(moved < least * 115 / 100, "{moved} bytes moved, where {least} would do");
     assert!(!replicas(&ebb).contains(&leaver));
-    support::check(load);
+    crate::support::check(load);
     eventually("the copy's parts to go", || {
         let folders =
             ebb.list("get volumes").into_iter().map(|volume| format!("{}/data", text(&volume["path"])));
@@ -128,7 +127,7 @@ fn leavers_that_restart_are_replicas_again_and_are_not_called_drained() {
     assert!(ebb.stages("db").values().flatten().all(|stage| stage != "drained"));
     ebb.ok("scale db --members 6 --drain-rate auto");
     ebb.wait("db");
-    support::check(load);
+    crate::support::check(load);
 }
 
 #[test]
@@ -141,8 +140,8 @@ fn a_shard_whose_keys_are_overwritten_as_fast_as_it_can_take_is_drained() {
     let (_, least) = replace_a_follower(&ebb, 4);
     ebb.wait("db");
     assert!(drain(&ebb, "bytesMoved") < least * 3 / 2);
-    support::check(hot);
-    support::check(load);
+    crate::support::check(hot);
+    crate::support::check(load);
 }
 
 #[test]

@@ -1,13 +1,12 @@
 //! `ebb demo`, at its default size.
 
-mod support;
-
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use support::{Ebb, Outcome, eventually, items, number, processes_under, signal, text};
+
+use crate::support::{Ebb, Outcome, eventually, items, number, processes_under, signal, text};
 
 /// The demo makes its own home, inside the test's.
 fn demo(ebb: &Ebb, flags: &str) -> Command {

@@ -1,9 +1,8 @@
 //! `ebb diagnose`, `ebb top`, `ebb clients` and `ebb slowlog`, and their counterparts at one gateway.
 
-mod support;
-
 use ebb_check::{Connection, Value};
-use support::{Ebb, eventually, number, text};
+
+use crate::support::{Ebb, eventually, number, text};
 
 fn call(connection: &mut Connection, line: &str) -> Value {
     connection.call(&Vec::from_iter(line.split(' '))).unwrap()
@@ -16,7 +15,10 @@ fn lines(connection: &mut Connection, line: &str) -> Vec<String> {
 
 fn connect(ebb: &Ebb, cluster: &str, gateway: usize) -> Connection {
     let url = ebb.endpoint(cluster);
-    support::log_in(eventually("the gateway", || support::gateways(&url).get(gateway).copied()), &url)
+    crate::support::log_in(
+        eventually("the gateway", || crate::support::gateways(&url).get(gateway).copied()),
+        &url,
+    )
 }
 
 #[test]
@@ -34,11 +36,11 @@ fn top_names_the_hot_key_with_its_shard_its_member_and_its_client() {
     assert!((35.0..45.0).contains(&(hot / next)), "both gateways count: {keys:?}");
 
     let shards = ebb.list("shards db");
-    let shard = support::shard_of(&shards, "hot\x1b[2J");
+    let shard = crate::support::shard_of(&shards, "hot\x1b[2J");
     assert_eq!(top("shard")[0]["name"], shard["id"].to_string());
     // A new cluster's primaries may still be moving.
     eventually("the hot key's primary to be the top member", || {
-        let primary = support::shard_of(&ebb.list("shards db"), "hot\x1b[2J")["primary"].clone();
+        let primary = crate::support::shard_of(&ebb.list("shards db"), "hot\x1b[2J")["primary"].clone();
         (top("member")[0]["name"] == primary).then_some(())
     });
     let address = format!(" addr={} ", text(&top("client")[0]["name"]));
@@ -62,7 +64,7 @@ fn a_tag_is_counted_over_its_keys_and_named_only_to_those_who_may_see_keys() {
     assert_eq!((text(&tags[0]["name"]), &tags[0]["share"], tags.len()), ("{secret-tag}", &0.8.into(), 11));
     eventually("the tag's primary to be named", || {
         send();
-        let primary = support::shard_of(&ebb.list("shards db"), "{secret-tag}")["primary"].clone();
+        let primary = crate::support::shard_of(&ebb.list("shards db"), "{secret-tag}")["primary"].clone();
         let tag = ebb.json("diagnose db")["symptoms"]["tags"][0].clone();
         (tag["name"] == "{secret-tag}" && tag["member"] == primary).then_some(())
     });
@@ -204,7 +206,7 @@ fn status_names_an_overload_for_as_long_as_it_lasts() {
         (began.elapsed().as_millis() >= 300).then_some(())
     });
     let loader = std::thread::spawn(move || {
-        let value = support::noise(1, 100_000);
+        let value = crate::support::noise(1, 100_000);
         (0..300).for_each(|key| connection.send(&["SET", &format!("{{hot}}{key}"), &value]).unwrap());
         (0..300).all(|_| connection.receive().unwrap() == Value::Status("OK".into()))
     });

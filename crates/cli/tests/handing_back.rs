@@ -1,9 +1,8 @@
 //! Emptying hosts, knowing when they can be switched off, and filling them again, on real processes.
 
-mod support;
-
 use serde_json::Value;
-use support::{Ebb, eventually, items, number, text};
+
+use crate::support::{Ebb, eventually, items, number, text};
 
 fn hosts_where(ebb: &Ebb, test: impl Fn(&Value) -> bool) -> String {
     let hosts = ebb.list("get hosts");

@@ -1,14 +1,13 @@
 //! Agents, the endpoint, `up` and `down`, on real processes.
 
-mod support;
-
 use std::path::Path;
 
 use ebb_check::Value::Status;
 use ebb_check::{Connection, Endpoint};
 use rustix::process::Signal;
 use serde_json::Value;
-use support::{Ebb, PATIENCE, eventually, number, signal, text};
+
+use crate::support::{Ebb, PATIENCE, eventually, number, signal, text};
 
 const HOSTS: &str = "a=1,b=1,c=1";
 const SPEC: &str = "members: 3, coordinators: 3, shards: 4";
@@ -64,7 +63,7 @@ fn a_new_agent_takes_over_running_members_and_restarts_them_without_the_orchestr
 #[test]
 fn up_in_the_foreground_starts_again_whatever_dies() {
     let ebb = Ebb::new();
-    let _service = support::Tool(ebb.command("up --hosts none --foreground").spawn().unwrap());
+    let _service = crate::support::Tool(ebb.command("up --hosts none --foreground").spawn().unwrap());
     let answers = || eventually("the orchestrator", || (ebb.run("get hosts").code == Some(0)).then_some(()));
     answers();
     for _ in 0..2 {
@@ -161,7 +160,7 @@ fn a_zone_that_is_held_down_stays_down_until_it_is_healed() {
     let ebb = Ebb::with_three_members(4);
     ebb.ok("chaos down c");
     ebb.ok("up");
-    assert!(support::processes_under(&ebb.home().join("hosts/c-1")).is_empty());
+    assert!(crate::support::processes_under(&ebb.home().join("hosts/c-1")).is_empty());
 
     ebb.ok("chaos heal");
     ebb.wait("db");

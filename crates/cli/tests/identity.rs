@@ -1,11 +1,9 @@
 //! One host's name on two machines. Each machine is a home with a loopback address of its own.
 
-mod support;
-
 use std::fs;
 use std::process::{Command, Stdio};
 
-use support::{Ebb, Tool, eventually, text};
+use crate::support::{Ebb, Tool, eventually, text};
 
 const SPEC: &str = "members: 3, coordinators: 3, shards: 4";
 /// Twice as long as an agent waits for the orchestrator before it starts pods by itself.
@@ -49,7 +47,7 @@ fn copy_of(machine: &Ebb) -> Ebb {
 }
 
 fn pods_on(machine: &Ebb) -> usize {
-    support::processes_under(&machine.home().join("hosts/far/pods")).len()
+    crate::support::processes_under(&machine.home().join("hosts/far/pods")).len()
 }
 
 fn await_warning(control: &Ebb, words: &str) {
@@ -152,6 +150,6 @@ fn a_copy_of_a_whole_home_does_not_start_beside_the_original() {
     fs::remove_file(copy.home().join("orchestrator/address")).unwrap();
     assert!(copy.fails(3, "up").contains("--from-copy"));
     assert!(copy.fails(1, "up --from-copy").contains("whose members are running"));
-    assert!(support::processes_under(&copy.home().join("hosts/a-1/pods")).is_empty());
+    assert!(crate::support::processes_under(&copy.home().join("hosts/a-1/pods")).is_empty());
     original.wait("db");
 }

@@ -1,7 +1,5 @@
 //! What each key opens, by every method and path, at a controller that leads and at one that relays.
 
-mod support;
-
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -12,9 +10,10 @@ use ebb_api::{
 };
 use ebb_tls::{Identity, Key, Keyring};
 use serde_json::json;
-use support::{Ebb, eventually, text};
 use tokio_rustls::rustls::pki_types::{CertificateDer, pem::PemObject};
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned, crypto};
+
+use crate::support::{Ebb, eventually, text};
 
 const METHODS: [&str; 7] = ["GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS"];
 const FOR_VIEWERS: [&str; 4] = ["/", "/ui/v1/fleet", "/ui/v1/clusters/db", "/metrics"];

@@ -1,13 +1,11 @@
 //! An unmodified `kubectl` against the orchestrator.
 
-mod support;
-
 use std::{
     fs::{self, File},
     process::Command,
 };
 
-use support::{Ebb, Outcome, Tool, document, eventually, number, text};
+use crate::support::{Ebb, Outcome, Tool, document, eventually, number, text};
 
 struct Kubectl<'a>(&'a Ebb);
 

@@ -1,7 +1,5 @@
 //! The web page in a real browser, and the metrics and alert rules under Prometheus and `promtool`.
 
-mod support;
-
 use std::{
     collections::BTreeSet,
     fs::{self, File},
@@ -10,8 +8,9 @@ use std::{
     process::{Command, Stdio},
 };
 
-use support::{Ebb, Outcome, Tool, eventually, number};
 use tokio_rustls::rustls::{ClientConnection, StreamOwned};
+
+use crate::support::{Ebb, Outcome, Tool, eventually, number};
 
 const RULES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
 
@@ -99,19 +98,19 @@ fn the_page_plots_p50_and_p99_under_load_and_keeps_a_persons_place_at_any_width(
     for width in ["1280", "375"] {
         browser(&["use", &link, width]);
     }
-    support::check(load);
+    crate::support::check(load);
 }
 
 #[test]
 fn the_page_gives_a_hot_keys_load_to_its_primary_and_not_to_the_host_of_its_gateway() {
     let ebb = Ebb::with_three_members(4);
-    let mut connection = support::log_in_as_proxy(&ebb.endpoint("db"));
+    let mut connection = crate::support::log_in_as_proxy(&ebb.endpoint("db"));
     eventually("the primary alone to have load", || {
         connection.call(&["INCR", "hot"]).unwrap();
         let answer: serde_json::Value = serde_json::from_str(&get(&ebb, "/ui/v1/clusters/db")).unwrap();
         let busy =
             answer["members"].as_array()?.iter().filter(|it| it["requestsPerSecond"].as_f64() > Some(0.0));
-        let primary = support::shard_of(&ebb.list("shards db"), "hot")["primary"].clone();
+        let primary = crate::support::shard_of(&ebb.list("shards db"), "hot")["primary"].clone();
         (Vec::from_iter(busy.map(|it| &it["name"])) == [&primary]).then_some(())
     });
     browse_until(&format!("{}#db", link(&ebb)), &[r#"<tr data-key="db-1">"#]);
@@ -221,7 +220,7 @@ fn without_coordinators_a_member_still_answers_and_the_operator_counts_its_error
 fn metrics_count_a_gateways_requests_and_name_one_that_is_silent() {
     let ebb = Ebb::with_three_members(4);
     let url = ebb.endpoint("db");
-    let mut connection = support::log_in(support::gateways(&url)[0], &url);
+    let mut connection = crate::support::log_in(crate::support::gateways(&url)[0], &url);
     connection.send_bytes(b"INCR a\r\nINCR b\r\n").unwrap();
     let shows = |name, labels, value| (sum(&scrape(&ebb, 3), name, labels) == value).then_some(());
     eventually("the requests to be counted", || shows("ebb_gateway_requests_total", "db", 2.0));
@@ -235,7 +234,7 @@ fn metrics_count_a_gateways_requests_and_name_one_that_is_silent() {
 fn metrics_count_the_endpoints_requests_and_say_when_it_is_silent() {
     let ebb = Ebb::with_three_members(4);
     let url = ebb.endpoint("db");
-    let mut connection = support::log_in(ebb_check::Endpoint::parse(&url).unwrap().address, &url);
+    let mut connection = crate::support::log_in(ebb_check::Endpoint::parse(&url).unwrap().address, &url);
     connection.send_bytes(b"INCR a\r\n").unwrap();
     let shows = |name, labels, value| (sum(&scrape(&ebb, 3), name, labels) == value).then_some(());
     eventually("the request to be counted", || shows("ebb_gateway_requests_total", "endpoint", 1.0));
@@ -291,7 +290,7 @@ fn prometheus_scrapes_only_with_the_viewer_key_and_has_data_for_each_query_of_th
         query.args(["query", "instant", &format!("http://{address}"), expression]);
         eventually(expression, || Outcome::from(query.output().unwrap()).stdout.contains("=>").then_some(()));
     }
-    support::check(load);
+    crate::support::check(load);
 }
 
 /// The text of a host's answer, or its status if that is an error.
@@ -316,7 +315,7 @@ fn a_host_serves_its_metrics_only_to_viewers_and_goes_on_without_the_orchestrato
     fs::write(ebb.home().join("ca.pem"), ebb.ok("ca")).unwrap();
     let address = eventually("the hosts to be listed", || {
         let hosts: serde_json::Value = serde_json::from_str(&get(&ebb, "/metrics/hosts")).ok()?;
-        (hosts.as_array()?.len() == 3).then(|| support::text(&hosts[0]["targets"][0]).to_owned())
+        (hosts.as_array()?.len() == 3).then(|| crate::support::text(&hosts[0]["targets"][0]).to_owned())
     });
     let create = |name: &str, flags: &str| {
         let file = ebb.home().join(name);

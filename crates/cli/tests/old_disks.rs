@@ -1,14 +1,13 @@
 //! Old copies of disks, on real processes.
 
-mod support;
-
 use std::fs;
 use std::path::Path;
 use std::process::Command;
 
 use ebb_check::{Client, Value};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
-use support::{Ebb, PATIENCE, eventually, items, shard_of, text};
+
+use crate::support::{Ebb, PATIENCE, eventually, items, shard_of, text};
 
 fn call(ebb: &Ebb, words: &[&str]) -> Value {
     let client = eventually("a connection", || Client::connect(&ebb.endpoint("db")).ok());
@@ -31,7 +30,7 @@ fn a_copied_home_starts_only_when_asked_and_its_original_is_none_the_worse() {
     );
 
     assert!(copy.fails(3, "up").contains("ebb up --from-copy"));
-    assert_eq!(support::processes_under(&copy.home().join("hosts")).len(), 0);
+    assert_eq!(crate::support::processes_under(&copy.home().join("hosts")).len(), 0);
     copy.ok("up --from-copy");
     assert_eq!(call(&copy, &["GETDEL", "key"]), Value::Bulk("copied".into()));
     assert!(original.fails(3, "up").contains("is running"));

@@ -1,9 +1,8 @@
 //! `ONCE` on real processes: where its tokens go, the room that they take, and when they end.
 
-mod support;
-
 use ebb_check::{Connection, Value};
-use support::{Ebb, eventually, items, log_in_as_proxy, number};
+
+use crate::support::{Ebb, eventually, items, log_in_as_proxy, number};
 
 fn count(connection: &mut Connection, key: usize, token: &str) -> Value {
     let key = key.to_string();

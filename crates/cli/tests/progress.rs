@@ -1,13 +1,12 @@
 //! What `status` and `wait` say while things go wrong: nothing stale, a time left that is right, and what would help.
 
-mod support;
-
 use std::time::Duration;
 
 use ebb_check::{Bench, Workload};
 use rustix::process::Signal;
 use serde_json::Value;
-use support::{Ebb, eventually, items, number, setting, signal, steady, text};
+
+use crate::support::{Ebb, eventually, items, number, setting, signal, steady, text};
 
 const HOSTS: &str = "a=1,b=1,c=1,d=1,e=1";
 
@@ -57,7 +56,7 @@ fn convergence_after_a_thaw_is_not_followed_by_a_failover() {
             assert_eq!(status["converged"], true, "round {round}: {}", status["waitingOn"]);
         }
     }
-    support::check(load);
+    crate::support::check(load);
 }
 
 #[test]
@@ -112,7 +111,7 @@ fn a_copy_that_its_shards_writes_outrun_is_let_past_the_cap() {
     ebb.ok("scale db --members 3");
     ebb.wait("db");
     assert!(number(&ebb.status("db")["drain"]["bytesMoved"]) > 2 << 20);
-    support::check(load);
+    crate::support::check(load);
 }
 
 #[test]
@@ -128,7 +127,7 @@ fn a_drain_that_new_keys_outgrow_gives_no_time_left_and_names_what_helps() {
     assert!(status["drain"]["etaSeconds"].is_null(), "{status}");
     ebb.ok(text(&blocker["help"]).strip_prefix("ebb ").unwrap());
     ebb.wait("db");
-    support::check(load);
+    crate::support::check(load);
 }
 
 #[test]
@@ -161,7 +160,7 @@ fn a_drain_that_runs_out_of_volume_size_says_so_and_goes_on_once_there_is_room()
     ebb.ok("scale db --members 5 --volume-size 1GiB");
     ebb.wait("db");
     assert_eq!(ebb.list("get volumes").len(), 5);
-    support::check(first);
+    crate::support::check(first);
 }
 
 #[cfg(debug_assertions)]
@@ -177,7 +176,7 @@ fn a_creation_goes_on_if_the_store_is_lost_before_the_bootstrap() {
     std::fs::remove_file(ebb_api::Home::new(ebb.home()).unwrap().store_file()).unwrap();
     ebb.ok("up");
     ebb.wait("db");
-    support::check(ebb.load("db", 1));
+    crate::support::check(ebb.load("db", 1));
 }
 
 #[test]
@@ -209,7 +208,7 @@ fn a_bench_with_more_keys_than_can_be_checked_is_refused() {
 
     let mut limited = std::process::Command::new("prlimit");
     limited.args(["--as=16000000000", env!("CARGO_BIN_EXE_ebb"), "bench", "db", "--keys", "4200000000"]);
-    let outcome = support::Outcome::from(limited.env("EBB_HOME", ebb.home()).output().unwrap());
+    let outcome = crate::support::Outcome::from(limited.env("EBB_HOME", ebb.home()).output().unwrap());
     assert!(outcome.exited(2, "bench").stderr.contains("more memory than there is"));
 }
 
@@ -223,7 +222,7 @@ fn healing_ends_a_slowdown_of_any_length() {
         ebb.ok("chaos heal");
         ebb.wait("db");
     }
-    support::check(load);
+    crate::support::check(load);
 }
 
 #[test]

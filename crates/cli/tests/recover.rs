@@ -1,14 +1,13 @@
 //! `ebb recover` when too few disks are left, on real processes.
 
-mod support;
-
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ebb_check::{Client, Value};
 use rustix::process::Signal;
-use support::{Ebb, PATIENCE, eventually, items, number, shard_of, signal, text};
+
+use crate::support::{Ebb, PATIENCE, eventually, items, number, shard_of, signal, text};
 
 #[test]
 fn with_every_coordinators_log_lost_the_map_is_rebuilt_from_what_members_hold() {

@@ -1,7 +1,5 @@
 //! What Ebb says when things are not well, on real processes.
 
-mod support;
-
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::process::CommandExt;
@@ -10,7 +8,8 @@ use std::time::Duration;
 
 use ebb_check::Client;
 use rustix::process::Signal;
-use support::{BINARY, Ebb, Outcome, Tool, eventually, number, signal, text};
+
+use crate::support::{BINARY, Ebb, Outcome, Tool, eventually, number, signal, text};
 
 const FIVE_ZONES: &str = "a=1,b=1,c=1,d=1,e=1";
 
@@ -42,7 +41,7 @@ fn no_view_says_that_all_is_well_while_writes_are_refused() {
     ebb.create("db", "members: 3, coordinators: 3, shards: 1, volumeSize: 64KiB");
     let (mut client, value, mut key) = (
         Client::connect(&ebb.endpoint("db")).unwrap().with_patience(Duration::from_secs(2)),
-        support::noise(0, 32 << 10),
+        crate::support::noise(0, 32 << 10),
         0,
     );
     eventually("a refusal", || {
@@ -80,7 +79,8 @@ fn shards_whose_disks_are_only_down_are_at_risk_and_need_no_recovery() {
     let ebb = Ebb::up_with("a=3,b=3,c=3");
     ebb.create("db", "members: 9, coordinators: 3, shards: 32");
     let status = ebb.status("db");
-    let others = support::items(&status["members"]).iter().filter(|member| member["coordinator"] == false);
+    let others =
+        crate::support::items(&status["members"]).iter().filter(|member| member["coordinator"] == false);
     let others: Vec<_> = others.map(|member| text(&member["host"])).collect();
     ebb.ok(&format!("chaos down {}", others.join(" ")));
     let said = eventually("the shards to be blocked", || {

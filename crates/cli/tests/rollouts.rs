@@ -1,18 +1,17 @@
 //! Changing a fleet a few clusters at a time, and the guards against slips, on real processes.
 
-mod support;
-
 use std::io::Write;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use support::{BINARY, Ebb, Outcome, eventually, items, number, signal, text};
+
+use crate::support::{BINARY, Ebb, Outcome, eventually, items, number, signal, text};
 
 const SPEC: &str = "members: 6, coordinators: 3, shards: 8";
 
 fn document(name: &str, spec: &str) -> String {
-    support::document(name, spec).replace("metadata:", "metadata:\n  labels: {tier: gold}")
+    crate::support::document(name, spec).replace("metadata:", "metadata:\n  labels: {tier: gold}")
 }
 
 fn fleet(names: &[&str]) -> Ebb {
@@ -81,7 +80,7 @@ fn a_fleet_shrinks_two_at_a_time_through_crashes_and_halts_at_a_broken_cluster()
     ebb.ok("wait rollout-1 --timeout 120s");
     assert_eq!((text(&rollout(&ebb)["state"]), ebb.list("get volumes").len()), ("done", 18));
     assert_eq!(most_at_once(&ebb, first), 2);
-    loads.into_iter().for_each(|load| drop(support::check(load)));
+    loads.into_iter().for_each(|load| drop(crate::support::check(load)));
 }
 
 #[test]

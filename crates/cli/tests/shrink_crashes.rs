@@ -2,13 +2,12 @@
 
 #![cfg(debug_assertions)]
 
-mod support;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use serde_json::Value;
-use support::{Ebb, STAGES, check, eventually, items, number, text};
+
+use crate::support::{Ebb, STAGES, check, eventually, items, number, text};
 
 const NAME: &str = "payments";
 
@@ -77,7 +76,7 @@ fn crash_at(step: &str) {
             shrink.ebb.kill_everything();
             shrink.ebb.ok("up");
         } else {
-            support::signal(stopped, rustix::process::Signal::KILL);
+            crate::support::signal(stopped, rustix::process::Signal::KILL);
         }
         shrink.ends_as_if_undisturbed();
     }

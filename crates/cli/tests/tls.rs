@@ -1,7 +1,5 @@
 //! Hosts' identities, the authority's rotation, and clients over TLS. Each machine is a home of its own.
 
-mod support;
-
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -16,8 +14,9 @@ use ebb_protocol::launch::MemberLaunch;
 use ebb_protocol::users::Verifier;
 use ebb_tls::rustls::{ClientConnection, StreamOwned};
 use ebb_tls::{Authority, Holder, Identity, Keyring};
-use support::{Ebb, PATIENCE, Tool, check, eventually, log_in, text};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::support::{Ebb, PATIENCE, Tool, check, eventually, log_in, text};
 
 const SPEC: &str = "members: 3, coordinators: 3, shards: 4";
 

@@ -7,8 +7,8 @@ use ebb_api::{Client, ErrorKind, Filter, Home, Join, Login, Report};
 use ebb_tls::{Identity, Keyring};
 use serde_json::Value;
 
+use super::{SMALL, copy_of_store, store};
 use crate::support::{Ebb, Tool, eventually, text};
-use crate::{SMALL, copy_of_store, store};
 
 /// Another machine's home, with a new token. It is given a follower's address, if there is one.
 fn laptop(ebb: &Ebb, token: &str) -> Ebb {

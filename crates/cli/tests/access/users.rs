@@ -5,8 +5,8 @@ use std::process::Command;
 
 use ebb_check::{Connection, Endpoint, Value};
 
+use super::{copy_of_store, store};
 use crate::support::{Ebb, PATIENCE, Tool, check, eventually, gateways, items, text};
-use crate::{copy_of_store, store};
 
 /// The endpoint, the hosts' gateways and the members' own ports.
 fn ports(ebb: &Ebb) -> Vec<SocketAddr> {

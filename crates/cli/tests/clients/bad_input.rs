@@ -8,7 +8,7 @@ use crate::support::{PATIENCE, log_in_at, number, text};
 
 #[test]
 fn bad_input_gets_an_error_in_bounded_memory_and_harms_nobody_else() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let Endpoint { address: endpoint, password } = Endpoint::parse(&url).unwrap();
     let members = ebb.member_pods();
 

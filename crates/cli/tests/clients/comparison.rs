@@ -57,7 +57,7 @@ struct Peer(BufReader<TcpStream>);
 
 #[test]
 fn generated_commands_get_the_replies_that_redis_gives() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let redis = Redis::start();
     let mut options = vec!["NX", "XX", "GET", "nx", "KEEPTTL", "BOGUS", "PERSIST", "EX"];
     options.extend([
@@ -116,7 +116,7 @@ fn generated_commands_get_the_replies_that_redis_gives() {
 
 #[test]
 fn a_pipeline_of_transactions_gets_the_replies_that_redis_gives_wherever_its_keys_are() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let (shards, pods) = (ebb.list("shards db"), ebb.list("get pods"));
     let primary = pods.iter().find(|pod| pod["name"] == shards[0]["primary"]).unwrap();
     let mut ours = Peer::connect(text(&primary["address"]));
@@ -153,7 +153,7 @@ fn a_pipeline_of_transactions_gets_the_replies_that_redis_gives_wherever_its_key
 
 #[test]
 fn a_transaction_for_another_node_runs_or_is_redirected_as_in_redis() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let Endpoint { address: endpoint, password } = Endpoint::parse(&url).unwrap();
     let log_in = |address: &str| {
         let mut peer = Peer::connect(address);

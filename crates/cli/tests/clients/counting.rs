@@ -9,7 +9,7 @@ use std::time::Duration;
 use ebb_check::{Connection, Value};
 use redis::cluster::ClusterClient;
 
-use crate::stock::{Round, benchmark_command, ioredis, node_redis, redis_py, warnings};
+use super::stock::{Round, benchmark_command, ioredis, node_redis, redis_py, warnings};
 use crate::support::{Ebb, Outcome, Tool, eventually, log_in_as_proxy, text};
 
 /// A round raises a new key alone, twice in a pipeline, twice in a transaction, and then beside a key of another slot.
@@ -68,7 +68,7 @@ fn default_clients_count_exactly_through_a_shrink_a_crash_and_the_deletion_of_ev
 /// redis-py is left out, since it times out after 5 s.
 #[test]
 fn clients_with_no_timeout_see_only_a_delay_when_every_member_stalls_for_seven_seconds() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let mut clients = [
         ("ioredis", ioredis(&url, "default")),
         ("node-redis", node_redis(&url)),

@@ -57,7 +57,7 @@ fn more_idle_connections_than_a_process_has_descriptors_keep_nobody_out() {
 
 #[test]
 fn clients_that_never_read_are_closed_before_they_fill_the_memory() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let mut writer = log_in_as_proxy(&url);
     assert!(is_ok(writer.call(&["SET", "large", &"v".repeat(MEBIBYTE)]).unwrap()));
     let gateway = gateways(&url)[0];
@@ -85,7 +85,7 @@ fn clients_that_never_read_are_closed_before_they_fill_the_memory() {
 
 #[test]
 fn a_client_may_send_a_long_pipeline_before_it_reads() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let (mut connection, key) = (log_in_as_proxy(&url), "k".repeat(1000));
     assert!(is_ok(connection.call(&["SET", &key, &"v".repeat(3000)]).unwrap()));
     // Neither these nor their replies fit in the sockets' buffers.
@@ -95,7 +95,7 @@ fn a_client_may_send_a_long_pipeline_before_it_reads() {
 
 #[test]
 fn unfinished_requests_that_exceed_the_buffers_together_are_finished_in_turn() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let (message, everyone) = (vec![b'v'; 8 * MEBIBYTE], std::sync::Barrier::new(40));
     // An error needs the whole request, and nothing of the cluster.
     let send = || {

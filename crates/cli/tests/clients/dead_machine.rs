@@ -1,7 +1,7 @@
 //! With the settings in docs/clients.md, a gateway's death may fail a write, but never applies one twice.
 
-use crate::counting::REPLIES;
-use crate::stock::{Round, User, ioredis, node_redis, redis_py, without_retries};
+use super::counting::REPLIES;
+use super::stock::{Round, User, ioredis, node_redis, redis_py, without_retries};
 use crate::support::{Ebb, eventually, gateways, log_in_as_proxy};
 
 #[test]
@@ -31,7 +31,7 @@ fn clients_with_the_documented_settings_double_no_write_when_gateways_and_a_mach
 /// Its `retry` setting doesn't stop it from sending such a pipeline again, one command at a time.
 #[test]
 fn redis_py_with_the_documented_settings_resends_no_pipeline_whose_connection_broke() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     assert_eq!(redis_py(&url, "3")("lose default"), "3 4");
     let outcome = redis_py(&url, "safe")("lose safe");
     assert!(outcome.contains("the replies were lost"), "{outcome}");

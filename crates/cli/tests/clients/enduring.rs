@@ -15,7 +15,7 @@ use redis::cluster::{ClusterClient, ClusterConnection, cluster_pipe};
 use redis::cluster_routing::{RoutingInfo, SingleNodeRoutingInfo};
 use redis::{FromRedisValue, RedisResult};
 
-use crate::stock::Round;
+use super::stock::Round;
 use crate::support::{Ebb, Tool, eventually, gateways, log_in_as_proxy};
 
 const KEPT: usize = 1000;

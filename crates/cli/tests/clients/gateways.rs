@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use ebb_check::{Client, Connection, Endpoint, Value};
 use rustix::process::Signal;
 
-use crate::counting::REPLIES;
-use crate::stock::{ioredis, node_redis};
+use super::counting::REPLIES;
+use super::stock::{ioredis, node_redis};
 use crate::support::{Ebb, PATIENCE, eventually, gateways, items, log_in, log_in_at, number, signal, text};
 
 fn kill_agents(ebb: &Ebb) {
@@ -153,7 +153,7 @@ pub fn host_at(ebb: &Ebb, gateway: SocketAddr) -> String {
 
 #[test]
 fn the_standby_stands_in_for_a_gateway_that_is_frozen_or_whose_machine_is_down() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
     let map = map_of(&url);
     let host = host_at(&ebb, map[0]);
@@ -195,7 +195,7 @@ fn a_gateway_keeps_its_clients_while_its_member_is_down() {
 
 #[test]
 fn a_standby_names_another_gateway_even_when_the_coordinators_died_with_the_first() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
     await_maps(&all, &url, 3);
     let standby = map_of(&url)[1];
@@ -206,7 +206,7 @@ fn a_standby_names_another_gateway_even_when_the_coordinators_died_with_the_firs
 
 #[test]
 fn a_gateway_starts_again_at_its_address_and_takes_new_clients_without_the_control_machine() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let listed = eventually("three hosts", || {
         Some(ebb.ok("endpoint db --all")).filter(|listed| listed.lines().count() == 4)
     });
@@ -267,7 +267,7 @@ fn enough_connections_for_several_event_loops_count_exactly_and_are_all_sealed()
 
 #[test]
 fn a_login_as_proxy_may_arrive_in_pieces() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
     let mut connection = Connection::open(address, PATIENCE).unwrap();
     connection.send_bytes(b"PING\r\nAUTH pro").unwrap();

@@ -26,7 +26,7 @@ fn is_error(reply: &Value, start: &str) -> bool {
 
 #[test]
 fn a_gateway_that_wakes_runs_nothing_from_the_connections_that_were_closed_meanwhile() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
     let mut witnesses = Vec::from_iter(all.iter().map(|&address| log_in(address, &url)));
     let both = |&address: &SocketAddr| [as_redis_py(address, &url, "default"), log_in(address, &url)];
@@ -48,7 +48,7 @@ fn a_gateway_that_wakes_runs_nothing_from_the_connections_that_were_closed_meanw
 
 #[test]
 fn a_connection_that_is_older_than_a_long_freeze_has_its_next_pipeline_refused_and_then_ends() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
     let [mut early, late] =
         [(); 2].map(|()| Vec::from_iter(all.iter().map(|&address| log_in(address, &url))));
@@ -84,7 +84,7 @@ fn a_connection_that_is_older_than_a_long_freeze_has_its_next_pipeline_refused_a
 
 #[test]
 fn a_client_that_ends_its_stream_with_its_requests_gets_their_replies() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
     let (mut stream, mut replies) = (TcpStream::connect(address).unwrap(), String::new());
     write!(stream, "AUTH {password}\r\nINCR k\r\nINCR k\r\n").unwrap();
@@ -95,7 +95,7 @@ fn a_client_that_ends_its_stream_with_its_requests_gets_their_replies() {
 
 #[test]
 fn redis_py_is_answered_in_time_and_read_to_the_end_in_an_outage_even_as_the_user_proxy() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let mut connection = as_redis_py(Endpoint::parse(&url).unwrap().address, &url, "proxy");
     ebb.ok("chaos freeze db-1 db-2 db-3");
     let began = Instant::now();
@@ -110,7 +110,7 @@ fn redis_py_is_answered_in_time_and_read_to_the_end_in_an_outage_even_as_the_use
 
 #[test]
 fn a_pipeline_that_outgrows_the_backlog_is_refused_from_there_on_and_its_send_ends() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let (mut connection, value) = (as_redis_py(gateways(&url)[0], &url, "default"), "v".repeat(MEBIBYTE));
     connection.call(&["SET", "{k}in", &value]).unwrap();
     connection.send_bytes(b"INCR k\r\n").unwrap();
@@ -135,7 +135,7 @@ fn a_pipeline_that_outgrows_the_backlog_is_refused_from_there_on_and_its_send_en
 
 #[test]
 fn a_slow_reader_gets_more_replies_than_the_gateway_can_hold() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let (mut connection, value) = (log_in_as_proxy(&url), "v".repeat(MEBIBYTE));
     connection.call(&["SET", "large", &value]).unwrap();
     // The small replies open the window.
@@ -149,7 +149,7 @@ fn a_slow_reader_gets_more_replies_than_the_gateway_can_hold() {
 
 #[test]
 fn no_library_is_redirected_and_no_hosts_gateway_redirects_anyone() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
     let endpoint = Endpoint::parse(&url).unwrap().address;
     let is_moved = |connection: &mut Connection| is_error(&connection.call(&["GET", "k"]).unwrap(), "MOVED");
@@ -164,7 +164,7 @@ fn no_library_is_redirected_and_no_hosts_gateway_redirects_anyone() {
 
 #[test]
 fn a_library_that_gives_no_name_is_answered_in_time() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let signs = ["CLIENT SETINFO LIB-VER 8", "CLIENT MAINT_NOTIFICATIONS ON"];
     let mut connections = signs.map(|sign| {
         let mut connection = log_in_as_proxy(&url);
@@ -180,7 +180,7 @@ fn a_library_that_gives_no_name_is_answered_in_time() {
 
 #[test]
 fn nothing_runs_of_a_pipeline_of_redis_py_whose_send_has_not_ended() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let (mut connection, mut other) =
         (as_redis_py(gateways(&url)[0], &url, "default"), log_in_as_proxy(&url));
     connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
@@ -192,7 +192,7 @@ fn nothing_runs_of_a_pipeline_of_redis_py_whose_send_has_not_ended() {
 
 #[test]
 fn asyncio_redis_py_has_its_timeout_renewed_while_it_waits_and_is_still_answered_in_time() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
     let mut streams = ["3", "2"].map(|protocol| {
         let mut stream = TcpStream::connect(address).unwrap();

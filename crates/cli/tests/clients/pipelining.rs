@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use ebb_check::{Connection, Endpoint, Value};
 use ebb_protocol::slots::{shard_of, slot_of};
-
 use rustix::process::Signal;
 
-use crate::stock::redis_py;
+use super::stock::redis_py;
 use crate::support::{self, Ebb, PATIENCE, eventually, items, log_in_as_proxy, number, signal, text};
 
 const DEPTH: i64 = 50;
@@ -117,7 +116,7 @@ fn a_long_pipeline_of_redis_py_keeps_its_order_across_an_outage_of_any_length() 
 
 #[test]
 fn writes_whose_primary_dies_before_it_answers_get_their_original_replies() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let (mut connection, large) = (log_in_as_proxy(&url), "v".repeat(40_000));
     connection.call(&["MSET", "{k}taken", &large, "{k}swapped", &large]).unwrap();
     let primary = support::shard_of(&ebb.list("shards db"), "k")["primary"].clone();

@@ -6,7 +6,7 @@ use std::thread;
 
 use ebb_check::{Connection, Endpoint, Value};
 
-use crate::stock::{User, benchmark_command, blocking_redis_rs, ioredis, redis_cli, redis_py, redis_rs};
+use super::stock::{User, benchmark_command, blocking_redis_rs, ioredis, redis_cli, redis_py, redis_rs};
 use crate::support::{Ebb, PATIENCE, Tool, eventually, log_in_as_proxy, text};
 
 const WRITERS: usize = 8;
@@ -39,7 +39,7 @@ fn proxied_clients_notice_neither_a_shrink_nor_the_deletion_of_every_pod() {
 
 #[test]
 fn an_mget_across_slots_is_answered_up_to_the_limit_on_a_reply_and_refused_past_it() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let mut client = log_in_as_proxy(&url);
     let mget = Vec::from_iter("MGET a b c d e f g h i j k l m n o p".split(' '));
     for key in &mget[1..] {
@@ -105,7 +105,7 @@ fn a_write_that_is_cut_off_in_a_full_cluster_is_refused_or_counted() {
 
 #[test]
 fn the_proxy_serves_nobody_without_the_password() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     for _before_and_after_a_good_login in 0..2 {
         let mut stranger = Connection::open(Endpoint::parse(&url).unwrap().address, PATIENCE).unwrap();
         for (words, code) in [(&["AUTH", "proxy", "guess"][..], "WRONGPASS"), (&["GET", "k"], "NOAUTH")] {

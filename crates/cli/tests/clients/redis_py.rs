@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ebb_check::{Connection, Endpoint, Value};
 
-use crate::gateways::map_at;
+use super::gateways::map_at;
 use crate::support::{eventually, gateways, log_in, log_in_as_proxy};
 
 const NOTICES: &[u8] = b"CLIENT MAINT_NOTIFICATIONS ON\r\n";
@@ -33,7 +33,7 @@ fn assert_nothing_runs(url: &str, mut connection: Connection, start: &[u8]) {
 
 #[test]
 fn the_blocking_clients_pipeline_is_answered_as_it_arrives() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let mut connection = greeted(log_in_as_proxy(&url), &[&[NOTICES, NAME]]);
     connection.send_bytes(b"INCR k\r\nINCR k\r\nINCR").unwrap();
     assert_eq!([(); 2].map(|()| connection.receive().unwrap()), [1, 2].map(Value::Integer));
@@ -41,14 +41,14 @@ fn the_blocking_clients_pipeline_is_answered_as_it_arrives() {
 
 #[test]
 fn nothing_runs_of_an_unfinished_pipeline_of_an_old_version_which_may_have_a_timeout() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let connection = greeted(log_in_as_proxy(&url), &[&[NAME, b"CLIENT SETINFO LIB-VER 7.4.1\r\n"]]);
     assert_nothing_runs(&url, connection, UNFINISHED);
 }
 
 #[test]
 fn the_asyncio_clients_pipeline_is_refused_whole_if_it_arrives_too_slowly() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let mut connection =
         greeted(log_in_as_proxy(&url), &[&[NOTICES], &[NAME, b"CLIENT SETINFO LIB-VER 8.0.0\r\n"]]);
     let began = Instant::now();
@@ -65,7 +65,7 @@ fn the_asyncio_clients_pipeline_is_refused_whole_if_it_arrives_too_slowly() {
 
 #[test]
 fn nothing_runs_of_an_unfinished_pipeline_of_the_asyncio_client_with_its_name_turned_off() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let connection = greeted(log_in_as_proxy(&url), &[&[NOTICES]]);
     assert_nothing_runs(&url, connection, UNFINISHED);
 }
@@ -74,7 +74,7 @@ fn nothing_runs_of_an_unfinished_pipeline_of_the_asyncio_client_with_its_name_tu
 /// the start runs, and then the client's send times out.
 #[test]
 fn a_stalled_pipeline_that_is_sent_again_counts_once_with_tokens() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     // Only a library that doesn't greet as the asyncio client does has the start of an unfinished pipeline run.
     let unknown: &[&[&[u8]]] = &[&[b"CLIENT SETINFO LIB-NAME shop\r\n"]];
     for (key, greeting, unfinished) in [("b", unknown, "ONCE"), ("a", &[&[NOTICES], &[NAME]], "")] {
@@ -90,7 +90,7 @@ fn a_stalled_pipeline_that_is_sent_again_counts_once_with_tokens() {
 
 #[test]
 fn ioredis_with_no_name_is_not_taken_for_the_asyncio_client() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
     let login = format!("auth proxy {password}\r\n");
     let connection = Connection::open(address, Duration::from_secs(30)).unwrap();
@@ -101,13 +101,13 @@ fn ioredis_with_no_name_is_not_taken_for_the_asyncio_client() {
 
 #[test]
 fn every_map_of_redis_py_names_the_endpoint_and_no_other_clients_does() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let endpoint = Endpoint::parse(&url).unwrap().address;
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
     for address in all.into_iter().chain([endpoint]) {
         let mut redis_py = greeted(log_in(address, &url), &[&[NAME]]);
         eventually("the endpoint in the map", || {
-            let nodes = crate::gateways::first_range(&mut redis_py, &[1, 10]);
+            let nodes = super::gateways::first_range(&mut redis_py, &[1, 10]);
             // Its main port, or the first side port of a group.
             let ports = [0, 1, 11, 21].map(|offset| endpoint.port() + offset);
             nodes[1..]

@@ -8,8 +8,8 @@ use ebb_check::{Client, Connection, Endpoint, Value};
 use redis::AsyncCommands;
 use redis::cluster::ClusterClient;
 
-use crate::gateways::{host_at, map_of};
-use crate::stock::redis_py;
+use super::gateways::{host_at, map_of};
+use super::stock::redis_py;
 use crate::support::{Ebb, Outcome, PATIENCE, eventually, gateways, items, log_in, text};
 
 const KEYS: usize = 600;
@@ -271,7 +271,7 @@ impl Scan {
 
 #[test]
 fn ioredis_with_no_name_is_shown_one_node_and_any_answers_for_every_tag() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let all = eventually("three gateways", || Some(gateways(&url)).filter(|all| all.len() == 3));
     let Endpoint { address, password } = Endpoint::parse(&url).unwrap();
     let as_ioredis = |address| {
@@ -280,7 +280,7 @@ fn ioredis_with_no_name_is_shown_one_node_and_any_answers_for_every_tag() {
         connection.call(&["client", "setname", "ioredis-cluster(refresher)"]).unwrap();
         connection
     };
-    assert_eq!(crate::gateways::first_range(&mut as_ioredis(address), &[3]).len(), 1);
+    assert_eq!(super::gateways::first_range(&mut as_ioredis(address), &[3]).len(), 1);
     log_in(all[0], &url).call(&["set", "{tag}", "v"]).unwrap();
     for address in all {
         let scan = Scan { pattern: "{tag}*".into(), ..Scan::on(as_ioredis(address)) };

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use ebb_check::{Connection, Value};
 
-use crate::gateways::{host_at, map_at, map_of};
+use super::gateways::{host_at, map_at, map_of};
 use crate::support::{Ebb, eventually, gateways, log_in, log_in_as_proxy, noise};
 
 const BANKS: usize = 24;
@@ -156,7 +156,7 @@ fn a_full_cluster_releases_a_lock_and_refuses_a_script_that_adds_data() {
 
 #[test]
 fn a_flood_of_endless_scripts_leaves_every_member_running() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let pids = || Vec::from_iter(ebb.member_pods().into_iter().map(|pod| pod["pid"].clone()));
     let (before, endless) = (pids(), "redis.call('set', KEYS[1], 1) while true do pcall(error) end");
     std::thread::scope(|scope| {

@@ -12,7 +12,7 @@ use ebb_check::{Client, Connection, Endpoint, Value};
 use redis::RedisResult;
 use redis::cluster::ClusterClient;
 
-use crate::gateways::await_maps;
+use super::gateways::await_maps;
 use crate::support::{
     Ebb, Outcome, PATIENCE, Tool, eventually, gateways, items, log_in_as_proxy, shard_of, text,
 };
@@ -95,7 +95,7 @@ fn redis_benchmark_runs_on_while_the_members_that_it_is_connected_to_are_removed
 
 #[test]
 fn clients_with_default_or_documented_settings_find_members_at_new_addresses() {
-    let (ebb, url) = crate::small_cluster();
+    let (ebb, url) = super::small_cluster();
     let users = [
         User::start("redis-cli", redis_cli(&url)),
         User::start("redis-py", redis_py(&url, "safe")),

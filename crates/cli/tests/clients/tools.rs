@@ -6,7 +6,7 @@ use crate::support::{eventually, log_in_as_proxy};
 
 #[test]
 fn redis_cli_finds_the_biggest_key_and_every_figure_that_it_shows() {
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = super::small_cluster();
     let mut client = log_in_as_proxy(&url);
     for (key, value, life) in
         [("small", "1", "9000000"), ("big", "12345", "9000000"), ("gone", "123456789", "1")]

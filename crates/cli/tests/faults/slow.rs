@@ -1,7 +1,7 @@
 //! One member that answers, but late.
 
+use super::trial::{TEN_MEMBERS, Trial};
 use crate::support::{eventually, items, number, text};
-use crate::trial::{TEN_MEMBERS, Trial};
 
 fn await_event(trial: &Trial, reason: &str, parts: [&str; 2]) {
     eventually(&format!("an event {reason}"), || {

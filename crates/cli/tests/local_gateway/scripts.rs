@@ -3,7 +3,7 @@
 use ebb_check::Value;
 use rustix::process::Signal;
 
-use crate::Machine;
+use super::Machine;
 use crate::support::{Ebb, signal};
 
 #[test]

@@ -9,8 +9,8 @@ use ebb_check::history::Recorder;
 use ebb_check::{Bench, Connection, Value};
 use rustix::process::Signal;
 
+use super::{Machine, call};
 use crate::support::{BINARY, Ebb, check, eventually, number, signal, steady, text};
-use crate::{Machine, call};
 
 /// Sends pipelines of increments for as long as `during` runs. Each must get the next number.
 fn count_through(mut connection: Connection, key: &str, during: impl FnOnce()) {

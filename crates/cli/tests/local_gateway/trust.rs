@@ -17,8 +17,8 @@ use ebb_protocol::{BootId, MemberId};
 use ebb_resp::Request;
 use ebb_tls::Keyring;
 
+use super::{Machine, call};
 use crate::support::{Ebb, PATIENCE, eventually, gateways, log_in_as_proxy, shard_of, text};
-use crate::{Machine, call};
 
 /// A program that has a gateway's files, and none of its scruples.
 struct Holder {

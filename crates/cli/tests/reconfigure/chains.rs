@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::prelude::*;
 
-use crate::loaded::{Loaded, words};
+use super::loaded::{Loaded, words};
 use crate::support::{Outcome, number, setting};
 
 const ZONES: [char; 6] = ['a', 'b', 'c', 'd', 'e', 'f'];

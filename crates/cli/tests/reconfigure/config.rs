@@ -1,6 +1,6 @@
 //! Rolling a config out, and back.
 
-use crate::loaded::{FIVE_ZONES, Loaded};
+use super::loaded::{FIVE_ZONES, Loaded};
 use crate::support::{eventually, items};
 
 #[test]

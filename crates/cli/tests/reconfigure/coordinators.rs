@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::loaded::{FIVE_ZONES, Loaded, words};
+use super::loaded::{FIVE_ZONES, Loaded, words};
 use crate::support::{eventually, items};
 
 #[test]

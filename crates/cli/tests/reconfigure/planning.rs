@@ -2,7 +2,7 @@
 
 use jiff::{SignedDuration, Timestamp};
 
-use crate::loaded::{FIVE_ZONES, Loaded};
+use super::loaded::{FIVE_ZONES, Loaded};
 use crate::support::{eventually, number};
 
 fn await_event(db: &Loaded, reason: &str) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::Value;
 
-use crate::loaded::{FIVE_ZONES, Loaded, SLOW, names, words};
+use super::loaded::{FIVE_ZONES, Loaded, SLOW, names, words};
 use crate::support::{eventually, items, number, text};
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::loaded::{FIVE_ZONES, Loaded};
+use super::loaded::{FIVE_ZONES, Loaded};
 use crate::support::{eventually, items, number, text};
 
 fn total(db: &Loaded) -> u64 {

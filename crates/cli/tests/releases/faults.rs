@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use ebb_check::Value;
 
-use crate::counting::Counting;
+use super::counting::Counting;
+use super::{assert_all_run, go_to, next, upgrade, with_line};
 use crate::support::{BINARY, Ebb, check, eventually, log_in_as_proxy, text};
-use crate::{assert_all_run, go_to, next, upgrade, with_line};
 
 /// Returns why it was rolled back.
 fn is_rolled_back(ebb: &Ebb, fault: &str) -> String {

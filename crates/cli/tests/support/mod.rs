@@ -3,7 +3,7 @@
 //! Dropping an [`Ebb`] stops its processes and removes its home. If the test is failing, it first prints
 //! the status, the ledger and the end of each log. `EBB_KEEP_HOME=1` keeps a failed test's home.
 
-#![allow(dead_code, reason = "each test file uses a different part of the harness")]
+#![allow(dead_code, reason = "the long faults use only a part of the harness")]
 
 mod evidence;
 mod slots;

@@ -8,7 +8,7 @@ use std::process::Stdio;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::fixture::Fixture;
+use super::fixture::Fixture;
 use crate::support::{Tool, eventually, signal};
 
 fn files_in(folder: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {

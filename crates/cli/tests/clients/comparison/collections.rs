@@ -91,7 +91,7 @@ fn generated_commands_on_collections_get_the_replies_that_valkey_gives() {
     if !valkey.is_valkey_9() {
         return eprintln!("Valkey 9 isn't on PATH, so collections are not compared");
     }
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = crate::clients::small_cluster();
     let log_in = format!("AUTH proxy {}", Endpoint::parse(&url).unwrap().password);
     let gateway = gateways(&url)[0].to_string();
     for seed in 0..setting("EBB_SEEDS", 200) {

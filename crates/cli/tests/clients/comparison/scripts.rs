@@ -118,7 +118,7 @@ fn generated_scripts_get_the_replies_that_valkey_gives() {
     if !valkey.is_valkey_9() {
         return eprintln!("Valkey 9 isn't on PATH, so scripts are not compared");
     }
-    let (_ebb, url) = crate::small_cluster();
+    let (_ebb, url) = crate::clients::small_cluster();
     let log_in = format!("AUTH proxy {}", Endpoint::parse(&url).unwrap().password);
     let gateway = gateways(&url)[0].to_string();
     let (mut differences, mut errors, seeds) = (Vec::new(), 0, setting("EBB_SEEDS", 100));

@@ -14,13 +14,11 @@ mod redis_py;
 mod scanning;
 mod scripts;
 mod stock;
-#[path = "../support/mod.rs"]
-mod support;
 mod tools;
 
 /// The smallest cluster, for tests of the protocol alone.
-fn small_cluster() -> (support::Ebb, String) {
-    let ebb = support::Ebb::with_three_members(6);
+fn small_cluster() -> (crate::support::Ebb, String) {
+    let ebb = crate::support::Ebb::with_three_members(6);
     let url = ebb.endpoint("db");
     (ebb, url)
 }

@@ -5,11 +5,9 @@
 mod capacity;
 mod secrets;
 mod slow;
-#[path = "../support/mod.rs"]
-mod support;
 mod trial;
 
-use support::{Ebb, eventually, items, number, text};
+use crate::support::{Ebb, eventually, items, number, text};
 use trial::{TEN_MEMBERS, TEN_SLOW_MEMBERS, Trial};
 
 #[test]

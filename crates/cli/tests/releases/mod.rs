@@ -3,8 +3,6 @@
 
 mod counting;
 mod faults;
-#[path = "../support/mod.rs"]
-mod support;
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
@@ -12,11 +10,14 @@ use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 
-use counting::Counting;
 use ebb_check::Value;
 use ebb_tls::rustls::{ClientConnection, StreamOwned};
 use rustix::process::Signal;
-use support::{BINARY, Ebb, check, eventually, gateways, log_in, log_in_as_proxy, number, signal, text};
+
+use crate::support::{
+    BINARY, Ebb, check, eventually, gateways, log_in, log_in_as_proxy, number, signal, text,
+};
+use counting::Counting;
 
 fn next() -> String {
     let example = Path::new(BINARY).with_file_name("examples/next_release");
@@ -67,7 +68,8 @@ fn write_a_table(ebb: &Ebb, prefix: &'static str) -> impl FnOnce() + use<> {
     let files = || std::fs::read_dir(&data).unwrap().map(|file| file.unwrap().path());
     let newest_table = || files().filter(|file| file.extension() == Some("table".as_ref())).max();
     let (mut connection, before) = (log_in_as_proxy(&ebb.endpoint("db")), newest_table());
-    let (key, value) = (move |number| format!("{{one shard}}{prefix}{number}"), support::noise(2, 256 << 10));
+    let (key, value) =
+        (move |number| format!("{{one shard}}{prefix}{number}"), crate::support::noise(2, 256 << 10));
     let write = |number| connection.call(&["SET", &key(number), &value]).unwrap();
     let count = (0..).take_while(|_| newest_table() == before).map(write).collect::<Vec<_>>().len();
     move || {
@@ -84,10 +86,10 @@ fn tls_sessions_pass_to_each_successor_with_a_record_half_received_or_half_sent(
     let ebb = Ebb::with_three_members(4);
     let (url, authority) = (ebb.endpoint("db"), ebb.ok("ca"));
     let dialler = ebb_check::Dialler::over_tls(&url, &authority).unwrap();
-    let (mut unread, large) = (support::dial_as_proxy(&dialler), support::noise(1, 1 << 20));
+    let (mut unread, large) = (crate::support::dial_as_proxy(&dialler), crate::support::noise(1, 1 << 20));
     unread.call(&["SET", "large", &large]).unwrap();
     (0..20).for_each(|_| unread.send_bytes(b"GET large\r\nINCR after\r\n").unwrap());
-    let mut silent = dialler.open(dialler.endpoint.address, support::PATIENCE).unwrap();
+    let mut silent = dialler.open(dialler.endpoint.address, crate::support::PATIENCE).unwrap();
 
     let ebb_check::Endpoint { address, password } = &dialler.endpoint;
     let config = ebb_tls::config_for_api(&authority).unwrap();
@@ -135,7 +137,7 @@ fn a_fleet_goes_forward_back_and_forward_for_good_and_no_connection_notices() {
         queuing.call(command).unwrap();
     }
     sending.send_bytes(b"*3\r\n$3\r\nSET\r\n$4\r\nhalf\r\n$6\r\nabc").unwrap();
-    let large = support::noise(1, 1 << 20);
+    let large = crate::support::noise(1, 1 << 20);
     unread.call(&["SET", "large", &large]).unwrap();
     (0..20).for_each(|_| unread.send_bytes(b"GET large\r\nINCR after\r\n").unwrap());
 
@@ -245,7 +247,7 @@ fn a_host_of_a_later_version_is_refused_and_one_that_was_away_catches_up() {
 
     let is_ready =
         |ready: bool| ebb.list("get hosts").pop().filter(|it| it["name"] == "d-1" && it["ready"] == ready);
-    let agent = support::Tool(machine.command(&join).spawn().unwrap());
+    let agent = crate::support::Tool(machine.command(&join).spawn().unwrap());
     eventually("it to join", || is_ready(true));
     ebb.create("db", "members: 4, coordinators: 3, shards: 4");
     let load = ebb.load("db", 2);
@@ -270,7 +272,7 @@ fn a_host_of_a_later_version_is_refused_and_one_that_was_away_catches_up() {
     eventually("every gateway", || (gateways(&url).len() == 4).then_some(()));
     signal(number(&ebb.list("get controllers")[0]["pid"]) as i32, Signal::KILL);
     machine.ok("down");
-    let _agent = support::Tool(machine.command(&join).spawn().unwrap());
+    let _agent = crate::support::Tool(machine.command(&join).spawn().unwrap());
     let address = text(&member["address"]).parse().unwrap();
     eventually("its member to listen", || TcpStream::connect(address).ok());
     let info = log_in(address, &url).call(&["INFO"]).unwrap();

@@ -3,14 +3,12 @@
 
 mod conversion;
 mod fixture;
-#[path = "../support/mod.rs"]
-mod support;
 
 use std::fs;
 use std::process::Command;
 
+use crate::support::{Ebb, eventually, items, log_in_as_proxy, text};
 use fixture::Fixture;
-use support::{Ebb, eventually, items, log_in_as_proxy, text};
 
 /// What an archive has, and so what it takes to open it.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -146,7 +144,7 @@ fn the_old_token_gives_the_old_commands_until_it_is_revoked_and_no_host_keeps_th
     laptop.apply("db", "members: 5, shards: 4");
     laptop.wait("db");
     let password = ebb_check::Endpoint::parse(&laptop.endpoint("db")).unwrap().password;
-    let upgrade = format!("upgrade --to {}", support::BINARY);
+    let upgrade = format!("upgrade --to {}", crate::support::BINARY);
     for line in
         ["token create x --role join", "user add db x", "user rotate db default", "ca --rotate", &upgrade]
     {

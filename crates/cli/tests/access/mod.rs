@@ -1,13 +1,11 @@
 //! Tokens, users and the audit, as people meet them. `keys.rs` tries the HTTP routes.
 
-#[path = "../support/mod.rs"]
-mod support;
 mod tokens;
 mod users;
 
 use std::path::PathBuf;
 
-use support::Ebb;
+use crate::support::Ebb;
 
 const SMALL: &str = "members: 3, coordinators: 3, shards: 4";
 

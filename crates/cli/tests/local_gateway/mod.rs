@@ -2,8 +2,6 @@
 
 mod scripts;
 mod serving;
-#[path = "../support/mod.rs"]
-mod support;
 mod trust;
 
 use std::fs::{self, File};
@@ -12,7 +10,8 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use ebb_check::{Connection, Endpoint, Value};
-use support::{BINARY, Ebb, Outcome, PATIENCE, Tool, eventually};
+
+use crate::support::{BINARY, Ebb, Outcome, PATIENCE, Tool, eventually};
 
 /// An application's machine, with a token for the cluster `db`.
 struct Machine {

@@ -1,9 +1,6 @@
 //! Reconfiguration on real processes, under checked load. The operator's own tests cover many more orders of
 //! events, on a model.
 
-#[path = "../support/mod.rs"]
-mod support;
-
 mod chains;
 mod config;
 mod coordinators;

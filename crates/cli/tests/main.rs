@@ -1,0 +1,32 @@
+//! The tests of the `ebb` program, with a module for each subject. A file here runs only once it is listed below.
+
+mod access;
+mod adoption;
+mod backups;
+mod clients;
+mod collections;
+mod contract;
+mod controllers;
+mod copies;
+mod demo;
+mod diagnosis;
+mod faults;
+mod handing_back;
+mod hosts;
+mod identity;
+mod keys;
+mod kubectl;
+mod local_gateway;
+mod monitoring;
+mod old_disks;
+mod once;
+mod progress;
+mod reconfigure;
+mod recover;
+mod releases;
+mod reports;
+mod rollouts;
+mod shrink_crashes;
+mod support;
+mod tls;
+mod upgrade;
