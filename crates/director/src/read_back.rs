@@ -63,7 +63,7 @@ impl ReadBacks {
         let lacks_room = !copies.short_of_space().is_empty()
             || view.map.shards.iter().any(|shard| shard.home.len() < COPIES);
         for (member, mut order) in orders {
-            order.defers_merges = !order.exclusions.is_empty() && !lacks_room && !view.map.policy.paused;
+            order.defers_compactions = !order.exclusions.is_empty() && !lacks_room && !view.map.policy.paused;
             let told = self.told.remove(&member);
             let Some(session) = view.roster.session(member).map(|session| session.id) else { continue };
             let nothing = Told { session, order: ReadBackOrder::default(), drain_left: None };

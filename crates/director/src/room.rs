@@ -119,9 +119,9 @@ impl Rooms {
         let takes_writes = |shard: &ShardId| view.situation(*shard).replica(id).is_some();
         for shard in shards.iter().copied().filter(takes_writes) {
             self.shards.entry(shard).or_insert(Room::Little);
-            // A stand-in has only a log, so it needs no room to merge the shard.
-            let to_merge = if view.situation(shard).has_files(id) { view.known(shard).bytes } else { 0 };
-            if !can_fail_over && disk.is_some_and(|disk| disk.refuses_writes_to(to_merge)) {
+            // A stand-in has only a log, so it needs no room to compact the shard.
+            let to_compact = if view.situation(shard).has_files(id) { view.known(shard).bytes } else { 0 };
+            if !can_fail_over && disk.is_some_and(|disk| disk.refuses_writes_to(to_compact)) {
                 self.refuse(Cause::Disk, id, (shard, Room::None));
             }
         }

@@ -169,11 +169,11 @@ impl Hardware for Machines {
 
     fn heartbeat(world: &mut World<Self>, id: MemberId) -> Heartbeat {
         // Far more often than a real store does, so that every copy meets some.
-        let merges = world.random.random_ratio(1, 20);
+        let compactions = world.random.random_ratio(1, 20);
         let store = world.store(id);
-        for shard in if merges { store.shards() } else { Vec::new() } {
+        for shard in if compactions { store.shards() } else { Vec::new() } {
             store.flush(shard);
-            store.merge(shard);
+            store.compact(shard);
         }
         let bytes = std::mem::take(&mut world.machine_mut(id).copying.bytes_since_heartbeat) as u64;
         let heartbeat = world.measure(id, Load { bytes, ..Load::default() });

@@ -146,7 +146,7 @@ impl Deep {
     async fn live_through_changes(&self, run: &Run, writer: &Load) -> Result<Steps> {
         let Deep { lab, load, .. } = self;
         load.preload(None).await?;
-        // Long enough for the merges that the filling left, and that a death isn't taken for a crash loop.
+        // Long enough for the compactions that the filling left, and that a death isn't taken for a crash loop.
         sleep(run.seconds(15, 1)).await;
         let (status, shards) = (lab.converge(NAME, |_| ()).await?, lab.client.shards(NAME).await?);
         volumes::uncache(&self.volumes().await?)?;

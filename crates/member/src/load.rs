@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 
 pub struct LoadMeter {
     pub processors: Processors,
-    /// The kernel's count of bytes covers every thread: the log, flushes, merges and copies.
+    /// The kernel's count of bytes covers every thread: the log, flushes, compactions and copies.
     io: Option<File>,
     scheduling: Option<File>,
     taken_at: Instant,

@@ -31,7 +31,7 @@ pub const STANDSTILL: u64 = 1000;
 const SPEED_UP: u64 = 3;
 /// A drain is ending for its last seconds. Fewer bytes count as so many, since the rate of one that has stopped only fades.
 const ENDING: (u64, u64) = (3, 16 << 20);
-/// Growth is averaged over this long, since merges make it uneven.
+/// Growth is averaged over this long, since compactions make it uneven.
 const GROWTH_WINDOW: Duration = Duration::from_secs(60);
 /// Here a drain takes three times as long as without writes, and beyond it soon hundreds of times.
 const HOPELESS_HEADWIND: f64 = 2.0;

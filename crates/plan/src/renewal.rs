@@ -22,7 +22,7 @@ pub(crate) fn review(world: &World, draft: &mut Draft) -> BTreeSet<MemberId> {
     &*noted - &held
 }
 
-/// A wait for room doesn't count. Reading back puts merges off, which could bring that wait back for ever.
+/// A wait for room doesn't count. Reading back puts compactions off, which could bring that wait back for ever.
 fn held(world: &World) -> BTreeSet<MemberId> {
     let holds_all =
         world.cluster.requests.hold_removals() || !disks::hosts_that_cache_reads(world).is_empty();

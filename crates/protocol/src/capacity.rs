@@ -2,7 +2,7 @@
 //! of copies and the refusal of writes all go by this module.
 //!
 //! A volume's *capacity* is its `volumeSize`. A disk's is the shard data of all clusters on it, plus its free space,
-//! less room for logs and for one merge. So other programs' files make a disk smaller, not fuller. Each [`Limit`] is
+//! less room for logs and for one compaction. So other programs' files make a disk smaller, not fuller. Each [`Limit`] is
 //! a share of either capacity, and whatever Ebb does of its own accord stops at a lower one than writes do.
 //!
 //! Plans use figures that are a little old, and several clusters plan at once. What makes the limits hold is the
@@ -110,7 +110,7 @@ impl DiskSpace {
         self.capacity().saturating_sub(self.usage.data.saturating_sub(bytes))
     }
 
-    /// A shard needs room to be merged, so the largest is refused first, at [`Limit::Write`].
+    /// A shard needs room to be compacted, so the largest is refused first, at [`Limit::Write`].
     pub fn refuses_writes_to(&self, shard_bytes: u64) -> bool {
         self.free <= LOG_RESERVE_BYTES.saturating_add(shard_bytes)
     }
@@ -157,7 +157,7 @@ impl DiskSpace {
         }
     }
 
-    /// As it would be with a shard of this size on it, which needs room to be merged.
+    /// As it would be with a shard of this size on it, which needs room to be compacted.
     pub fn with_shard(mut self, bytes: u64) -> Self {
         self.usage.largest_shard = self.usage.largest_shard.max(bytes);
         self

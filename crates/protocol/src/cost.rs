@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// Sums are in these parts of a unit.
 const PARTS: u64 = 16;
-/// Every replica logs, flushes and merges a write's bytes. So many cost it one more unit.
+/// Every replica logs, flushes and compacts a write's bytes. So many cost it one more unit.
 const WRITTEN_BYTES_A_UNIT: u64 = 4 << 10;
 const READ_BYTES_A_UNIT: u64 = 16 << 10;
 

@@ -19,7 +19,8 @@ pub struct ReadBackOrder {
     /// Each with the latest of its own leavers'. Some may be yet to arrive.
     pub shards: BTreeMap<ShardId, Exclusion>,
     /// Not while the removal is paused, or may need the room that they would free.
-    pub defers_merges: bool,
+    #[serde(rename = "defers_merges")]
+    pub defers_compactions: bool,
 }
 
 /// A member's account of its reading.

@@ -304,7 +304,7 @@ pub trait Store {
     /// at `position`. A commit starts it again, and [`Self::mend`] calls it off.
     fn salvage(&mut self, shard: ShardId, position: Position) -> SalvageProgress<Self::Copy>;
 
-    /// While held, the files that a replica has now, or later offers in a copy, aren't merged away.
+    /// While held, the files that a replica has now, or later offers in a copy, aren't compacted away.
     fn hold_files(&mut self, shard: ShardId, hold: bool);
     /// Whether a copy made now would have few enough rows from memory. If not, a flush is on its way.
     fn flush_for_copy(&mut self, wanted: FilesWanted) -> bool;

@@ -43,7 +43,7 @@ enum Change {
     Trim(u64),
     Install(MemoryCopy),
     Pad(u64),
-    Merge,
+    Compaction,
     Suspect(bool),
     Fill(RowPage),
     Discard,
@@ -63,7 +63,7 @@ struct Replica {
     /// A read has failed, and no check has passed since.
     is_suspect: bool,
     padding_bytes: u64,
-    merges: u64,
+    compactions: u64,
 }
 
 impl Replica {
@@ -98,10 +98,10 @@ impl Replica {
                 self.apply_after(copy.position.index);
             }
             Change::Pad(bytes) => self.padding_bytes = *bytes,
-            Change::Merge => {
+            Change::Compaction => {
                 let (millis, rows) = (self.millis(), std::mem::take(&mut self.tree));
                 self.tree.insert(rows.rows().iter().map(|row| row.clone().at(millis)));
-                self.merges += 1;
+                self.compactions += 1;
             }
             Change::Suspect(is_suspect) => self.is_suspect = *is_suspect,
             Change::Fill(page) => self.fill(page),
@@ -212,10 +212,11 @@ impl MemoryDisk {
             for shard in sharding.descendants(parent, before.count()).chain([parent]) {
                 let tree = whole.tree.within(&sharding.ranks(shard));
                 let (own, all) = (sharding.slots(shard).len() as u64, before.slots(parent).len() as u64);
-                let (padding_bytes, merges) =
-                    (whole.padding_bytes * own / all, whole.merges + u64::from(own < all));
+                let (padding_bytes, compactions) =
+                    (whole.padding_bytes * own / all, whole.compactions + u64::from(own < all));
                 let holes = whole.holes.within(&sharding.ranks(shard));
-                self.replicas.insert(shard, Replica { tree, holes, padding_bytes, merges, ..whole.clone() });
+                self.replicas
+                    .insert(shard, Replica { tree, holes, padding_bytes, compactions, ..whole.clone() });
             }
         }
     }
@@ -367,7 +368,7 @@ impl MemoryStore {
 
     fn change(&mut self, shard: ShardId, change: Change) {
         self.visible.change(shard, &change);
-        if matches!(change, Change::Install(_) | Change::Merge | Change::Suspect(_) | Change::Discard) {
+        if matches!(change, Change::Install(_) | Change::Compaction | Change::Suspect(_) | Change::Discard) {
             self.read_back.passes.retain(|other| *other != shard);
         }
         self.salvages.retain(|id, _| *id != shard && !matches!(change, Change::Split(_)));

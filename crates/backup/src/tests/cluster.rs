@@ -97,7 +97,7 @@ impl State {
         self.shards.iter_mut().find(|it| it.slots.contains(&slot_of(&key))).unwrap().log.push((key, value));
     }
 
-    /// Splits a shard, or moves, promotes, merges or flushes a replica.
+    /// Splits a shard, or moves, promotes, compacts or flushes a replica.
     pub fn rearrange(&mut self) {
         let Self { random, shards, .. } = self;
         let shard = shards.choose_mut(random).unwrap();

@@ -56,7 +56,7 @@ pub struct Options {
     /// The number of shards [default: auto]
     #[arg(long, value_name = "N")]
     pub shards: Option<u32>,
-    /// How long the load runs before its latency counts, so that the merges of the first writes can end
+    /// How long the load runs before its latency counts, so that the compactions of the first writes can end
     #[arg(long, default_value = "0s", value_name = "TIME")]
     pub warm_up: Period,
     /// How long to measure latency before the shrink

@@ -72,7 +72,7 @@ pub(crate) enum Rebalance {
     Never,
     /// The members or the shards have changed.
     IfUneven,
-    /// Only sizes have, which rise and fall with every merge. A layout that was even enough must stay so.
+    /// Only sizes have, which rise and fall with every compaction. A layout that was even enough must stay so.
     IfFarFromEven,
 }
 

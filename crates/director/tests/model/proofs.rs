@@ -106,7 +106,7 @@ fn a_follower_that_cannot_read_its_files_fails_the_proof() {
             let held = held_by(&cluster, *leavers.first().unwrap());
             drain(&mut cluster, &leavers);
             let (shard, follower) = a_follower(&cluster, &held);
-            cluster.store(follower).merge(shard);
+            cluster.store(follower).compact(shard);
             cluster.store(follower).fail_reads(true);
             passes(&mut cluster, &leavers, |_| {})
         });

@@ -94,7 +94,7 @@ fn garbage_that_comes_and_goes_moves_no_data_and_lasting_growth_does() {
 }
 
 #[test]
-fn a_stand_in_needs_no_room_to_merge_the_shard_whose_log_it_takes() {
+fn a_stand_in_needs_no_room_to_compact_the_shard_whose_log_it_takes() {
     let mut cluster = Cluster::new(&[2, 1, 1], 1, 100 * MIB);
     let holds_it = |member: &MemberId| cluster.members[member].is_full(ShardId(0));
     let (replicas, others): (Vec<_>, Vec<_>) = cluster.in_zone('a').into_iter().partition(holds_it);

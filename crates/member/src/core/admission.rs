@@ -35,7 +35,7 @@ const SHARES: usize = 64;
 /// past this many of values read, none does.
 const MOST_BYTES: usize = 32 << 20;
 const SMALL_REQUEST_BYTES: usize = 16 << 10;
-/// How often both are halved for writes, when flushes or merges are as far behind as they may get. Slower syncs alone
+/// How often both are halved for writes, when flushes or compactions are as far behind as they may get. Slower syncs alone
 /// would not slow writers who have megabytes on the way.
 const BUSY_HALVINGS: f64 = 12.0;
 /// For a link's waiting requests, and again for its unsent answers.

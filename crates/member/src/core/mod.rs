@@ -89,8 +89,8 @@ impl MemberStore for DiskStore {
         self.read_back_report()
     }
 
-    fn defer_merges(&mut self, defers: bool) {
-        self.defer_merges(defers);
+    fn defer_compactions(&mut self, defers: bool) {
+        self.defer_compactions(defers);
     }
 }
 

@@ -1,4 +1,4 @@
-//! What a store does while a removal concerns its member: it reads its replicas back, and puts off its merges.
+//! What a store does while a removal concerns its member: it reads its replicas back, and puts off its compactions.
 
 use std::time::Duration;
 
@@ -12,17 +12,17 @@ const ORDER_EXPECTED_WITHIN: Duration = Duration::from_secs(3);
 
 pub struct Removal {
     is_ordered: bool,
-    defers_merges_until: Time,
+    defers_compactions_until: Time,
     drain_left: Option<Duration>,
     report: ReadBackReport,
 }
 
 impl Removal {
     pub fn new(store: &mut impl MemberStore) -> Self {
-        store.defer_merges(true);
+        store.defer_compactions(true);
         Self {
             is_ordered: false,
-            defers_merges_until: ORDER_EXPECTED_WITHIN,
+            defers_compactions_until: ORDER_EXPECTED_WITHIN,
             drain_left: None,
             report: Default::default(),
         }
@@ -35,9 +35,9 @@ impl Removal {
     }
 
     pub fn obey(&mut self, store: &mut impl MemberStore, order: ReadBackOrder) {
-        self.is_ordered = order.defers_merges;
+        self.is_ordered = order.defers_compactions;
         if self.is_ordered {
-            store.defer_merges(true);
+            store.defer_compactions(true);
         }
         store.order_read_back(order);
     }
@@ -56,9 +56,9 @@ impl Removal {
         surveys: bool,
     ) -> ReadBackReport {
         if self.is_ordered {
-            self.defers_merges_until = now + ORDER_EXPECTED_WITHIN;
+            self.defers_compactions_until = now + ORDER_EXPECTED_WITHIN;
         }
-        store.defer_merges(now < self.defers_merges_until);
+        store.defer_compactions(now < self.defers_compactions_until);
         if surveys {
             store.pace_read_back(self.drain_left, pace);
             self.report = store.read_back_report();

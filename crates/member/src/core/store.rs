@@ -14,7 +14,7 @@ pub trait MemberStore: Store {
     /// These shards, and no others, refuse writes for lack of room.
     fn note_full(&mut self, _shards: BTreeSet<ShardId>) {}
 
-    /// How far flushes and merges are behind, from 0 to 1.
+    /// How far flushes and compactions are behind, from 0 to 1.
     fn back_pressure(&self) -> f64 {
         0.0
     }
@@ -29,6 +29,6 @@ pub trait MemberStore: Store {
         ReadBackReport::default()
     }
 
-    /// Puts off the merges that can wait.
-    fn defer_merges(&mut self, _defers: bool) {}
+    /// Puts off the compactions that can wait.
+    fn defer_compactions(&mut self, _defers: bool) {}
 }

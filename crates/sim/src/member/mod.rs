@@ -340,7 +340,7 @@ impl World {
                 store.overflow_log(shard);
             } else if env.chance(env.conditions.trim) {
                 store.flush(shard);
-                store.merge(shard);
+                store.compact(shard);
             }
         }
         if env.chance(0.2) {

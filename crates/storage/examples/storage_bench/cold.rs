@@ -32,7 +32,7 @@ pub fn run(place: Place, &Settings { keys, shards, value_bytes, rate, windows }:
     member.write_all(&wakes, (0..keys).map(|key| (shard_of(key), key, value_bytes)));
     drop(member);
     let (mut member, wakes) = Member::open(place, 0);
-    member.store.defer_merges(true);
+    member.store.defer_compactions(true);
     // The log learns of the last commits only with a later sync.
     (0..shards).for_each(|shard| member.store.commit(shard_of(shard), u64::MAX));
     let files = place.volumes.join("0").read_dir().unwrap().map(|file| file.unwrap().path());

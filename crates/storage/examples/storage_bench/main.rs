@@ -26,7 +26,7 @@ enum Work {
     Cold(cold::Settings),
     /// Many stores on one disk take writes, while some send all their shards to the others.
     Drain(drain::Settings),
-    /// The processor time that one row costs in a write, a flush, a merge and each kind of read.
+    /// The processor time that one row costs in a write, a flush, a compaction and each kind of read.
     Rows(rows::Settings),
 }
 

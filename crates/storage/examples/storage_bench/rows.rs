@@ -43,13 +43,13 @@ pub fn run(place: Place, &Settings { keys, value_bytes }: &Settings) {
             next = member.store.scan(SHARD, rank, 100).unwrap().next_rank;
         }
     });
-    // The second run hides the first, so the two are merged as soon as it is flushed.
+    // The second run hides the first, so the two are compacted as soon as it is flushed.
     write(&mut member);
     flush(&mut member, &wakes);
-    let unmerged = member.store.usage(SHARD).bytes;
+    let uncompacted = member.store.usage(SHARD).bytes;
     time("merge, for each row read", 2 * keys, || {
         member.store.keep_compact([SHARD].into());
-        while member.store.usage(SHARD).bytes >= unmerged {
+        while member.store.usage(SHARD).bytes >= uncompacted {
             _ = wakes.recv_timeout(Duration::from_millis(50));
             member.acknowledge();
         }

@@ -20,11 +20,11 @@ impl DiskStore {
 
     pub(super) fn clip_to_bounds(&mut self, shard: ShardId) {
         let (own, replica) = (self.sharding.ranks(shard), &self.replicas[&shard]);
-        // A merge drops those rows anyway.
+        // A compaction drops those rows anyway.
         let end_if_astray = |run: &Run| {
             let end = run.tables.last()?.known_last_rank()? + 1;
             let is_astray = run.tables[0].meta.first_rank < own.start || end > own.end;
-            (is_astray && run.clip.is_none() && !run.merging && !self.suspects.are_in(run)).then_some(end)
+            (is_astray && run.clip.is_none() && !run.compacting && !self.suspects.are_in(run)).then_some(end)
         };
         if replica.treeless || replica.tree.runs.iter().all(|run| end_if_astray(run).is_none()) {
             return;

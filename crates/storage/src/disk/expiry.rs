@@ -1,7 +1,7 @@
-//! Estimates how much of a tree has expired, so that it is merged away with no client's help.
+//! Estimates how much of a tree has expired, so that it is compacted away with no client's help.
 //!
-//! Nothing is logged for an expired key. Each replica's flushes and merges take it for a deletion, by the last committed
-//! record of the shard's clock.
+//! Nothing is logged for an expired key. Each replica's flushes and compactions take it for a deletion, by the last
+//! committed record of the shard's clock.
 
 use std::fmt;
 

@@ -63,7 +63,7 @@ impl DiskStore {
         self.flushes.log_room = Some(bytes).filter(|bytes| *bytes < self.limits.window_bytes);
     }
 
-    /// The garbage that is not worth a merge. Like the log it shrinks with the room left, however many share the disk.
+    /// The garbage that is not worth a compaction. Like the log it shrinks with the room left, however many share the disk.
     pub(super) fn negligible_garbage(&self) -> u64 {
         self.flushes.log_room.unwrap_or(self.limits.window_bytes) * 3 / 4
     }

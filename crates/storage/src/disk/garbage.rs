@@ -1,16 +1,16 @@
-//! Bounds the space that overwritten and deleted values take, by making writes pay for merging.
+//! Bounds the space that overwritten and deleted values take, by making writes pay for compaction.
 //!
-//! Writes are held to the pace of merges, and not until the garbage is gone. After a mass deletion that could
+//! Writes are held to the pace of compactions, and not until the garbage is gone. After a mass deletion that could
 //! take many minutes, in which stopping them would free nothing sooner.
 
 use super::tree::{Run, Tree};
 
-/// Deleted data, over live data, at which a tree is merged however little else is written.
+/// Deleted data, over live data, at which a tree is compacted however little else is written.
 pub const DELETED_RATIO: f64 = 0.25;
 /// Garbage, over live data, at which writes begin to pay, and at which they pay in full. With the tables' own
-/// overhead, the log and a merge's output, the second still leaves a member under twice its live data.
+/// overhead, the log and a compaction's output, the second still leaves a member under twice its live data.
 const PRICED_GARBAGE: (f64, f64) = (0.40, 0.55);
-/// Bytes to merge for each byte written. Keeping the runs of a 10 GB shard few takes up to 5 of them, and the
+/// Bytes to compact for each byte written. Keeping the runs of a 10 GB shard few takes up to 5 of them, and the
 /// other 3 free more than the write added.
 const FULL_PRICE: f64 = 8.0;
 
@@ -35,7 +35,7 @@ impl Space {
 }
 
 impl Tree {
-    /// Whether much of its garbage has no new value in its place. Overwrites come with flushes and merges that give
+    /// Whether much of its garbage has no new value in its place. Overwrites come with flushes and compactions that give
     /// their space back. After a deletion or an expiry, there may be none for days.
     pub fn has_shrunk(&self) -> bool {
         self.would_shrink_with(self.expired_bytes())
@@ -64,19 +64,19 @@ impl Tree {
     }
 }
 
-/// The merging that writes have bought and that is still to be done.
+/// The work of compaction that writes have bought and that is still to be done.
 #[derive(Default)]
 pub struct Debt {
     pub bytes: u64,
     written: u64,
-    merged: u64,
+    compacted: u64,
 }
 
 impl Debt {
-    /// Takes the totals of the bytes written and merged so far. A price of 0 forgives the debt.
-    pub fn update(&mut self, price: f64, written: u64, merged: u64) {
+    /// Takes the totals of the bytes written and compacted so far. A price of 0 forgives the debt.
+    pub fn update(&mut self, price: f64, written: u64, compacted: u64) {
         let bought = (written - std::mem::replace(&mut self.written, written)) as f64 * price;
-        let paid = merged - std::mem::replace(&mut self.merged, merged);
+        let paid = compacted - std::mem::replace(&mut self.compacted, compacted);
         self.bytes = if price > 0.0 { (self.bytes + bought as u64).saturating_sub(paid) } else { 0 };
     }
 }
@@ -94,7 +94,7 @@ mod tests {
     }
 
     #[test]
-    fn writes_owe_nothing_while_merges_outpace_them_and_cannot_save_up() {
+    fn writes_owe_nothing_while_compactions_outpace_them_and_cannot_save_up() {
         let mut debt = Debt::default();
         debt.update(8.0, 10, 1000);
         assert_eq!(debt.bytes, 0);

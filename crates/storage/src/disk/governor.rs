@@ -17,7 +17,7 @@ const LOG_IDLE_AFTER: Duration = Duration::from_millis(100);
 pub enum Purpose {
     Flush,
     Copy,
-    Merge,
+    Compaction,
 }
 
 thread_local! {
@@ -36,7 +36,7 @@ impl Purpose {
         let [tolerated, gap_there, longest] = match self {
             Self::Flush => [6, 12, 40],
             Self::Copy => [20, 12, 50],
-            Self::Merge => [2, 48, 500],
+            Self::Compaction => [2, 48, 500],
         }
         .map(Duration::from_millis);
         gap_there.mul_f64(delay.div_duration_f64(tolerated).min(10.0).powi(3)).min(longest)
@@ -82,7 +82,7 @@ impl Governor {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// While writes are being held back for flushes or merges, those run at full speed.
+    /// While writes are being held back for flushes or compactions, those run at full speed.
     pub fn note_behind(&self, is_behind: bool) {
         self.state().is_behind = is_behind;
     }
@@ -141,17 +141,17 @@ mod tests {
     fn a_quick_disk_holds_nothing_back() {
         let now = Instant::now();
         let governor = after_syncs_of(250, now);
-        assert!(second_wait(&governor, Purpose::Merge, now) < Duration::from_micros(1));
+        assert!(second_wait(&governor, Purpose::Compaction, now) < Duration::from_micros(1));
     }
 
     #[test]
-    fn on_a_crowded_disk_merges_yield_most_until_writes_wait_for_them() {
+    fn on_a_crowded_disk_compactions_yield_most_until_writes_wait_for_them() {
         let now = Instant::now();
         let governor = after_syncs_of(8_000, now);
         let copy = second_wait(&governor, Purpose::Copy, now);
-        assert!(Duration::ZERO < copy && copy < second_wait(&governor, Purpose::Merge, now));
+        assert!(Duration::ZERO < copy && copy < second_wait(&governor, Purpose::Compaction, now));
         governor.note_behind(true);
-        assert_eq!(second_wait(&governor, Purpose::Merge, now), Duration::ZERO);
+        assert_eq!(second_wait(&governor, Purpose::Compaction, now), Duration::ZERO);
         assert_eq!(second_wait(&governor, Purpose::Copy, now + LOG_IDLE_AFTER), Duration::ZERO);
     }
 }

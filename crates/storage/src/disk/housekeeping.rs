@@ -10,11 +10,11 @@ use ebb_protocol::store::{PendingRead, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::DiskStore;
+use super::compactions::CompactionPolicy;
 use super::garbage::Debt;
 use super::governor::GOVERNOR;
 use super::jobs::{Lane, Report, Subject};
 use super::log::scrub::LogScrub;
-use super::merges::MergePolicy;
 use super::replica::Replica;
 use super::summary::Summary;
 use super::table::{Fault, Table};
@@ -31,9 +31,9 @@ const SCRUB_TICKS: u64 = 40_000;
 const SCRUB_LOT_BYTES: u64 = 16 << 20;
 /// Syncs slow down from the first number of runs in one tree, and all but stop at the second.
 const CROWDED_RUNS: (u64, u64) = (40, 56);
-/// The same for the merging that writes owe, in windows.
+/// The same for the compaction that writes owe, in windows.
 const DEBT_WINDOWS: (u64, u64) = (1, 4);
-/// Merges pay that debt without a report.
+/// Compactions pay that debt without a report.
 const DEBT_LOOK_GAP: Duration = Duration::from_millis(50);
 const LIVE_BYTES_PER_TRASH_BYTE: u64 = 12;
 
@@ -54,8 +54,8 @@ pub struct Housekeeping {
     /// The read that a replica which is catching up waits for.
     awaited_entries: Option<PendingRead>,
     /// The one under which the summaries were made.
-    pub merge_policy: MergePolicy,
-    pub defers_merges: bool,
+    pub compaction_policy: CompactionPolicy,
+    pub defers_compactions: bool,
     pub map_sharding: Sharding,
     next_tick: Option<Instant>,
     clock_at_last_tick: u64,
@@ -79,12 +79,12 @@ pub struct Housekeeping {
 }
 
 impl DiskStore {
-    /// These shards, and no others, refuse writes, so their deletions are merged even if a copy holds their files.
+    /// These shards, and no others, refuse writes, so their deletions are compacted even if a copy holds their files.
     pub fn note_full(&mut self, shards: BTreeSet<ShardId>) {
         self.housekeeping.full = shards;
     }
 
-    /// Has these shards, and no others, give back garbage promptly, at the cost of more merging.
+    /// Has these shards, and no others, give back garbage promptly, at the cost of more compaction.
     ///
     /// They are flushed for that, which writes their recent entries a second time, so the log gives back its space too.
     pub fn keep_compact(&mut self, shards: BTreeSet<ShardId>) {
@@ -97,7 +97,7 @@ impl DiskStore {
         self.look_again_soon();
     }
 
-    /// How far flushes and merges are behind: 0 if they aren't, and 1 if they are as far as they may get.
+    /// How far flushes and compactions are behind: 0 if they aren't, and 1 if they are as far as they may get.
     pub fn back_pressure(&self) -> f64 {
         self.housekeeping.pressure
     }
@@ -134,7 +134,7 @@ impl DiskStore {
         self.flush_from_damaged_log();
         for shard in self.replicas.changed().to_vec() {
             self.drop_suspect_entries(shard);
-            self.let_deletions_merge(shard);
+            self.let_deletions_compact(shard);
             self.clip_to_bounds(shard);
             let backed_up = self.backed_up(shard);
             if self.replicas.change(shard).trim(self.limits.held_log_bytes, backed_up) {
@@ -142,15 +142,15 @@ impl DiskStore {
             }
         }
         self.summarize();
-        let policy = self.merge_policy();
-        if std::mem::replace(&mut self.housekeeping.merge_policy, policy) != policy {
+        let policy = self.compaction_policy();
+        if std::mem::replace(&mut self.housekeeping.compaction_policy, policy) != policy {
             self.replicas.mark_all_changed();
             self.summarize();
         }
         self.schedule_compact_flushes();
         if !self.housekeeping.waits_to_retry {
             self.start_flushes();
-            self.start_merges();
+            self.start_compactions();
         }
         self.bound_space();
         self.housekeeping.pressure = self.measure_pressure();
@@ -159,8 +159,8 @@ impl DiskStore {
         self.schedule_tick();
     }
 
-    /// A copy may be paused for days. If it keeps a shard from taking writes, it had better take the merged files later.
-    fn let_deletions_merge(&mut self, shard: ShardId) {
+    /// A copy may be paused for days. If it keeps a shard from taking writes, it had better take the compacted files later.
+    fn let_deletions_compact(&mut self, shard: ShardId) {
         let has_deletions = || self.replicas[&shard].tree.tables().any(|table| table.meta.deletions > 0);
         if self.housekeeping.full.contains(&shard) && has_deletions() {
             self.replicas.change(shard).tree.runs.iter_mut().for_each(|run| run.held = false);
@@ -169,7 +169,7 @@ impl DiskStore {
 
     pub(super) fn summarize(&mut self) {
         while let Some(shard) = self.replicas.next_changed() {
-            self.summaries.update(shard, Summary::of(&self.replicas[&shard], self.merge_needs(shard)));
+            self.summaries.update(shard, Summary::of(&self.replicas[&shard], self.compaction_needs(shard)));
         }
     }
 
@@ -200,20 +200,22 @@ impl DiskStore {
     }
 
     /// A number from 0 to 99 that differs between shards and members, and from one time to the next. Under
-    /// an even load they would otherwise all flush, and all merge, at the same moment.
+    /// an even load they would otherwise all flush, and all compact, at the same moment.
     pub(super) fn jitter(&self, shard: ShardId, occasion: u64) -> u64 {
         xxh3_64_with_seed(&occasion.to_le_bytes(), self.mark.disk.0 ^ u64::from(shard.0)) % 100
     }
 
     fn take_report(&mut self, report: Report) {
-        if let Report::Flushed(subject, _, Err(fault)) | Report::Merged(subject, _, Err(fault)) = &report
+        if let Report::Flushed(subject, _, Err(fault)) | Report::Compacted(subject, _, Err(fault)) = &report
             && let Some(cause) = fault.damaged_output()
         {
             tracing::error!(shard = %subject.shard, "found damage in a new table, and will write it again: {cause}");
         }
         match report {
             Report::Flushed(subject, plan, flushed) => self.finish_flush(subject, plan, flushed),
-            Report::Merged(subject, inputs, merged) => self.finish_merge(subject, &inputs, merged),
+            Report::Compacted(subject, inputs, compacted) => {
+                self.finish_compaction(subject, &inputs, compacted)
+            }
             Report::Scrubbed(bad_tables) => {
                 bad_tables.iter().for_each(|bad| self.suspect(bad));
                 self.scrub_log();
@@ -281,19 +283,19 @@ impl DiskStore {
     fn bound_space(&mut self) {
         let (space, window) = (self.summaries.space, self.limits.window_bytes);
         self.table_cache.volume.trash.tolerate(window.max(space.live / LIVE_BYTES_PER_TRASH_BYTE));
-        let price = if self.jobs.is_merging() { space.price(window) } else { 0.0 };
-        self.housekeeping.debt.update(price, self.clock, self.jobs.merged_bytes());
+        let price = if self.jobs.is_compacting() { space.price(window) } else { 0.0 };
+        self.housekeeping.debt.update(price, self.clock, self.jobs.compacted_bytes());
         if self.housekeeping.debt.bytes > window * DEBT_WINDOWS.0 {
             self.log.set_alarm(DEBT_LOOK_GAP);
         }
     }
 
-    /// Every write waits for a sync, so slower syncs hold writers to the pace of flushes and merges.
+    /// Every write waits for a sync, so slower syncs hold writers to the pace of flushes and compactions.
     fn measure_pressure(&self) -> f64 {
         let excess =
             |value: u64, (low, high): (u64, u64)| value.saturating_sub(low) as f64 / (high - low) as f64;
         let window = self.limits.window_bytes;
-        let runs = if self.jobs.is_merging() { self.summaries.most_runs() } else { 0 };
+        let runs = if self.jobs.is_compacting() { self.summaries.most_runs() } else { 0 };
         // Uncommitted entries can't be flushed, and only a sync gets them committed.
         let is_flushing = self.jobs.is_running(Lane::Flush) || self.housekeeping.waits_to_retry;
         let memory = if is_flushing { self.summaries.memory } else { 0 };

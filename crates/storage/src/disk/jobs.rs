@@ -30,18 +30,18 @@ use crate::memtable::Memtable;
 use crate::passes::Pass;
 use crate::row::Row;
 
-/// Merges and scrubs give way to clients when cores are short. Flushes don't, because writes wait for
-/// them, and nor do merges that writes may soon wait for.
+/// Compactions and scrubs give way to clients when cores are short. Flushes don't, because writes wait for
+/// them, and nor do compactions that writes may soon wait for.
 const BACKGROUND_NICENESS: i32 = 10;
 const PROGRESS_STEP_BYTES: u64 = 4 << 10;
 
-/// Each lane runs a bounded number of jobs, so that a long merge holds up neither flushes nor short merges.
+/// Each lane runs a bounded number of jobs, so that a long compaction holds up neither flushes nor short compactions.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Lane {
     Flush,
-    SmallMerge,
-    LargeMerge,
-    /// A merge in its lane would yield to clients, and keep the copy waiting.
+    SmallCompaction,
+    LargeCompaction,
+    /// A compaction in its lane would yield to clients, and keep the copy waiting.
     TrimForCopy,
     Scrub,
     Recheck,
@@ -113,7 +113,7 @@ pub struct FlushPlan {
     pub started: Stamp,
 }
 
-pub struct MergePlan {
+pub struct CompactionPlan {
     /// No older run exists, so deletions needn't be kept.
     pub is_oldest: bool,
     pub is_urgent: bool,
@@ -139,8 +139,8 @@ pub struct Flushed {
 
 pub enum Report {
     Flushed(Subject, FlushPlan, Result<Flushed, Fault>),
-    /// With the ids of the runs that were merged.
-    Merged(Subject, Vec<u64>, Result<Option<Run>, Fault>),
+    /// With the ids of the runs that were compacted.
+    Compacted(Subject, Vec<u64>, Result<Option<Run>, Fault>),
     Scrubbed(Vec<BadTable>),
     Opened,
     Digested(ShardId),
@@ -182,9 +182,9 @@ pub struct Jobs {
     running: [usize; Lane::Mend as usize + 1],
     threads: Vec<JoinHandle<()>>,
     closing: Arc<AtomicBool>,
-    merged_bytes: Arc<AtomicU64>,
+    compacted_bytes: Arc<AtomicU64>,
     trimmed_bytes: Arc<AtomicU64>,
-    /// For the merges that are running now.
+    /// For the compactions that are running now.
     is_called_off: Arc<AtomicBool>,
     pub read_speed: Arc<ReadSpeed>,
 }
@@ -200,7 +200,7 @@ impl Jobs {
             running: Default::default(),
             threads: Vec::new(),
             closing: Arc::default(),
-            merged_bytes: Arc::default(),
+            compacted_bytes: Arc::default(),
             trimmed_bytes: Arc::default(),
             is_called_off: Arc::default(),
             read_speed: Arc::default(),
@@ -215,13 +215,13 @@ impl Jobs {
         self.running[lane as usize] > 0
     }
 
-    pub fn is_merging(&self) -> bool {
-        self.is_running(Lane::SmallMerge) || self.is_running(Lane::LargeMerge)
+    pub fn is_compacting(&self) -> bool {
+        self.is_running(Lane::SmallCompaction) || self.is_running(Lane::LargeCompaction)
     }
 
-    /// How much all merges have read, unfinished ones too.
-    pub fn merged_bytes(&self) -> u64 {
-        self.merged_bytes.load(Ordering::Relaxed)
+    /// How much all compactions have read, unfinished ones too.
+    pub fn compacted_bytes(&self) -> u64 {
+        self.compacted_bytes.load(Ordering::Relaxed)
     }
 
     /// The same for trims, while any runs. Each that does holds the counter.
@@ -251,17 +251,17 @@ impl Jobs {
         self.writer().flush(subject, input)
     }
 
-    pub fn merge(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, plan: MergePlan) {
-        let MergePlan { is_oldest, is_urgent, is_paid_for, boundary } = plan;
-        let merged_bytes = self.merged_bytes.clone();
+    pub fn compact(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, plan: CompactionPlan) {
+        let CompactionPlan { is_oldest, is_urgent, is_paid_for, boundary } = plan;
+        let compacted_bytes = self.compacted_bytes.clone();
         let is_called_off = if is_urgent { Arc::default() } else { self.is_called_off.clone() };
         self.start(lane, "ebb-merge", move |writer| {
             match (is_urgent, is_paid_for) {
                 (true, _) => {}
-                (false, true) => Purpose::Merge.adopt(),
+                (false, true) => Purpose::Compaction.adopt(),
                 (false, false) => give_way(),
             }
-            let sources = runs.iter().map(|run| counted(run.all_rows(), &merged_bytes));
+            let sources = runs.iter().map(|run| counted(run.all_rows(), &compacted_bytes));
             let after = if is_oldest {
                 Some(EntryId::default())
             } else {
@@ -269,28 +269,28 @@ impl Jobs {
             };
             let cover =
                 after.zip(runs[0].bounds().map(|it| it.1)).map(|bounds| subject.cover_of_rows(bounds));
-            let merged = Writer { boundary, is_called_off, ..writer }.write(
+            let compacted = Writer { boundary, is_called_off, ..writer }.write(
                 subject.own(newest_rows(sources.collect())),
                 is_oldest,
                 cover,
             );
-            let output = merged.map(|tables| {
+            let output = compacted.map(|tables| {
                 let mut run = Run::new(tables, Shadow::default(), runs[0].last_entry)?;
                 if !is_oldest {
-                    run.shadow = Shadow::after_merge(&runs, &run);
+                    run.shadow = Shadow::after_compaction(&runs, &run);
                 }
                 Some(run)
             });
-            Report::Merged(subject, runs.iter().map(|run| run.id).collect(), output)
+            Report::Compacted(subject, runs.iter().map(|run| run.id).collect(), output)
         });
     }
 
     /// Ends those that aren't urgent. They report [`Fault::CalledOff`].
-    pub fn call_off_merges(&mut self) {
+    pub fn call_off_compactions(&mut self) {
         std::mem::take(&mut self.is_called_off).store(true, Ordering::Relaxed);
     }
 
-    /// Writes the shard's own part of each table that a clipped run shares. It reports as a merge of that one run.
+    /// Writes the shard's own part of each table that a clipped run shares. It reports as a compaction of that one run.
     pub fn trim(&mut self, lane: Lane, subject: Subject, run: Run, is_urgent: bool) {
         let trimmed_bytes = self.trimmed_bytes.clone();
         self.start(lane, "ebb-trim", move |writer| {
@@ -306,7 +306,7 @@ impl Jobs {
                 false => Ok(vec![table.clone()]),
             });
             let tables = trimmed.collect::<Result<Vec<_>, _>>();
-            Report::Merged(
+            Report::Compacted(
                 subject,
                 vec![run.id],
                 tables.map(|tables| Run::new(tables.concat(), run.shadow, run.last_entry)),
@@ -453,7 +453,7 @@ fn counted<'a>(rows: Rows<'a>, total: &'a AtomicU64) -> Rows<'a> {
 }
 
 fn give_way() {
-    Purpose::Merge.adopt();
+    Purpose::Compaction.adopt();
     // On Linux this applies to the calling thread alone.
     let _ = rustix::process::nice(BACKGROUND_NICENESS);
 }

@@ -131,13 +131,13 @@ impl DiskStore {
         self.replicas[&shard].tree.space().live <= self.table_cache.volume.room()
     }
 
-    /// Unless a merge or an earlier mend is still at work on a run.
+    /// Unless a compaction or an earlier mend is still at work on a run.
     fn start_mend(&mut self, shard: ShardId, is_salvage: bool) {
-        if self.replicas[&shard].tree.runs.iter().any(|run| run.merging) {
+        if self.replicas[&shard].tree.runs.iter().any(|run| run.compacting) {
             return;
         }
         let Replica { tree: own, incarnation, .. } = self.replicas.change(shard);
-        own.runs.iter_mut().for_each(|run| run.merging = true);
+        own.runs.iter_mut().for_each(|run| run.compacting = true);
         let tree = match is_salvage {
             true => Tree { memtables: own.memtables.clone(), ..Tree::new(own.runs.clone(), own.applied) },
             false => Tree::new(own.runs.clone(), own.flushed),
@@ -229,7 +229,7 @@ impl DiskStore {
     pub(super) fn finish_mend(&mut self, subject: Subject, runs: usize, mended: Mended) {
         let (shard, Some(replica)) = (subject.shard, self.unchanged(&subject)) else { return };
         let inputs = replica.tree.runs.len() - runs..;
-        replica.tree.runs[inputs.clone()].iter_mut().for_each(|run| run.merging = false);
+        replica.tree.runs[inputs.clone()].iter_mut().for_each(|run| run.compacting = false);
         self.damage_news.push(shard);
         let result = mended.map_err(|fault| self.take_fault(fault)).transpose();
         match (self.mends.remove(&shard), result) {

@@ -39,7 +39,7 @@ pub struct Limits {
     pub held_log_bytes: u64,
     /// How often a store that holds data scrubs some of it, and looks for memory to give back.
     pub tick: Duration,
-    /// How long each sync waits when flushes or merges are as far behind as they may get.
+    /// How long each sync waits when flushes or compactions are as far behind as they may get.
     pub longest_delay: Duration,
 }
 

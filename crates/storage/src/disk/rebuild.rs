@@ -54,7 +54,7 @@ impl DiskStore {
                 let tables = [&run.tables[..place], rebuilt, &run.tables[place + 1..]].concat();
                 let new =
                     Run::clipped(tables, run.shadow, run.clip.clone(), run.last_entry).expect("it has rows");
-                *run = Run { id: run.id, merging: run.merging, ..new.with_hold(run.held) };
+                *run = Run { id: run.id, compacting: run.compacting, ..new.with_hold(run.held) };
             }
             // It reads the old file.
             self.mends.remove(&shard);

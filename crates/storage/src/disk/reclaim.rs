@@ -116,7 +116,7 @@ impl<'a> Labels<'a> {
             Contents::Rows { clock, .. } => clock.as_ref(),
             Contents::Entries(_) => None,
         });
-        // A merge goes by a later clock than its last entry had.
+        // A compaction goes by a later clock than its last entry had.
         let own_clock = replica.tree.clock.iter().filter(|_| chain.has_base);
         let clock: Option<ClockRecord> = clocks.chain(own_clock).max_by_key(|clock| clock.time).cloned();
         let metas = chain.runs.iter().rev().filter_map(|run| self.run_of(run, &own));

@@ -16,7 +16,7 @@ use super::table::{Table, TableCache, TablesByNumber};
 use super::tree::{Run, Tree};
 use crate::rules;
 
-/// Runs that a copy may keep from merging. The oldest have nearly all the bytes, and more would slow reads.
+/// Runs that a copy may keep from being compacted. The oldest have nearly all the bytes, and more would slow reads.
 const MOST_HELD_RUNS: usize = 20;
 
 /// A point in the process's log.

@@ -1,4 +1,4 @@
-//! Estimates how much of a tree is garbage, so that it is merged only when that would free space.
+//! Estimates how much of a tree is garbage, so that it is compacted only when that would free space.
 
 use std::sync::Arc;
 
@@ -29,8 +29,8 @@ impl Shadow {
         Self { rows: hidden_rows(memtables, runs), bytes: hidden_bytes(memtables, runs) }
     }
 
-    /// What is left for a merge's output: its inputs' shadows, less the part that fell on each other.
-    pub fn after_merge(inputs: &[Run], output: &Run) -> Self {
+    /// What is left for a compaction's output: its inputs' shadows, less the part that fell on each other.
+    pub fn after_compaction(inputs: &[Run], output: &Run) -> Self {
         let sum = |field: fn(&Run) -> u64| inputs.iter().map(field).fold(0, u64::saturating_add);
         let left = |shadow, size: fn(&Run) -> u64| {
             sum(shadow).saturating_sub(sum(size).saturating_sub(size(output)))

@@ -3,9 +3,9 @@
 //! Rows are in slot order, so each side takes the tables that reach into its slots, and shares those that cross the
 //! boundary. A run with such a table is *clipped*: its size counts only its own part, and it is later *trimmed*, by
 //! writing that part of those tables again. Until then the other side's rows are never seen, since no key of theirs
-//! is asked for, a scan stops at the shard's end, and flushes and merges drop them.
+//! is asked for, a scan stops at the shard's end, and flushes and compactions drop them.
 //!
-//! Trims are small, because a merge whose output is large starts a new table where the shard would split next.
+//! Trims are small, because a compaction whose output is large starts a new table where the shard would split next.
 //!
 //! Each side logs the recent entries again. A member that has missed many splits would do so a thousand times over, so it
 //! first moves them into files, which all sides share. Only then does a split wait for the disk.

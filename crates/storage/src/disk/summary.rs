@@ -1,12 +1,12 @@
 //! Totals and queues over all replicas. They are updated for those that change, so that deciding what to flush or
-//! merge costs the same with ten thousand replicas as with ten.
+//! compaction costs the same with ten thousand replicas as with ten.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::ShardId;
 
+use super::compactions::{LANES, Need};
 use super::garbage::Space;
-use super::merges::{LANES, Need};
 use super::replica::{Replica, Stamp};
 
 /// What housekeeping knows of one replica.
@@ -20,12 +20,12 @@ pub struct Summary {
     must_flush: bool,
     can_free_memory: bool,
     is_catching_up: bool,
-    merges: [Option<Need>; LANES.len()],
+    compactions: [Option<Need>; LANES.len()],
 }
 
 impl Summary {
-    /// `merges` says how much it needs each of the two lanes.
-    pub fn of(replica: &Replica, merges: [Option<Need>; LANES.len()]) -> Self {
+    /// `compactions` says how much it needs each of the two lanes.
+    pub fn of(replica: &Replica, compactions: [Option<Need>; LANES.len()]) -> Self {
         let tree = (!replica.treeless).then_some(&replica.tree);
         let has_committed = replica.backlog.first_recent().is_some_and(|it| it <= replica.state.committed);
         Self {
@@ -37,7 +37,7 @@ impl Summary {
             must_flush: !replica.flushing && replica.must_flush,
             can_free_memory: !replica.flushing && (replica.unflushed_cost > 0 || has_committed),
             is_catching_up: replica.is_catching_up(),
-            merges,
+            compactions,
         }
     }
 }
@@ -59,7 +59,7 @@ pub struct Summaries {
     pub flushable: Queue<u64>,
     pub must_flush: Queue<()>,
     pub catching_up: Queue<()>,
-    pub merges: [Queue<Need>; LANES.len()],
+    pub compactions: [Queue<Need>; LANES.len()],
 }
 
 impl Summaries {
@@ -76,8 +76,8 @@ impl Summaries {
         requeue(&mut self.flushable, shard, both.map(|it| it.can_free_memory.then_some(it.memory)));
         requeue(&mut self.must_flush, shard, both.map(|it| it.must_flush.then_some(())));
         requeue(&mut self.catching_up, shard, both.map(|it| it.is_catching_up.then_some(())));
-        for (lane, queue) in self.merges.iter_mut().enumerate() {
-            requeue(queue, shard, both.map(|it| it.merges[lane]));
+        for (lane, queue) in self.compactions.iter_mut().enumerate() {
+            requeue(queue, shard, both.map(|it| it.compactions[lane]));
         }
     }
 

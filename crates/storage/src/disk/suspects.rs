@@ -1,7 +1,7 @@
 //! Tables that have failed a read or a checksum.
 //!
 //! Nothing tells an error that will pass from one that won't, so no error has anything given up. A *suspect* table
-//! stays in its place, where its sound blocks are read as ever and a read of a bad one fails. It isn't merged, and it
+//! stays in its place, where its sound blocks are read as ever and a read of a bad one fails. It isn't compacted, and it
 //! is checked, and repaired from its parity, again and again until it passes or is replaced.
 //! An empty `*.suspect` file tells the next process of it.
 

@@ -25,7 +25,7 @@ struct Queue {
 }
 
 impl Trash {
-    /// While more than this waits, removal makes no pauses. On a busy disk they would leave it behind the merges.
+    /// While more than this waits, removal makes no pauses. On a busy disk they would leave it behind the compactions.
     pub fn tolerate(&self, bytes: u64) {
         self.queue.lock().unwrap().tolerated_bytes = Some(bytes);
     }

@@ -39,7 +39,7 @@ pub struct RunMeta {
 /// One or more tables whose ranks don't overlap, in order.
 #[derive(Clone)]
 pub struct Run {
-    /// Names it to a merge.
+    /// Names it to a compaction.
     pub id: u64,
     pub tables: Vec<Arc<Table>>,
     pub shadow: Shadow,
@@ -50,8 +50,8 @@ pub struct Run {
     pub bytes: u64,
     pub values: u64,
     pub deletions: u64,
-    pub merging: bool,
-    /// A receiver may have part of it, so it isn't merged.
+    pub compacting: bool,
+    /// A receiver may have part of it, so it isn't compacted.
     pub held: bool,
 }
 
@@ -85,7 +85,7 @@ impl Run {
             bytes,
             values,
             deletions,
-            merging: false,
+            compacting: false,
             held: false,
         })
     }
@@ -114,7 +114,7 @@ impl Run {
         }
     }
 
-    /// About how much a merge of this run with all older ones would free.
+    /// About how much a compaction of this run with all older ones would free.
     fn garbage(&self) -> u64 {
         let share_of_deletions = self.deletions as f64 / (self.values + self.deletions).max(1) as f64;
         let deletion_bytes =
@@ -252,15 +252,15 @@ impl Tree {
         Space { live: bytes - garbage, garbage }
     }
 
-    /// The runs that are worth merging now. All are, once garbage has reached `garbage_ratio` of the live
+    /// The runs that are worth compacting now. All are, once garbage has reached `garbage_ratio` of the live
     /// data: that bounds the space used. Otherwise `fan_in` runs of about one size are: that bounds reads.
-    pub fn runs_to_merge(
+    pub fn runs_to_compact(
         &self,
         garbage_ratio: f64,
         fan_in: usize,
         has_holes: impl Fn(&Run) -> bool,
     ) -> [Option<Range<usize>>; 2] {
-        let free = self.runs.iter().take_while(|run| !run.merging && !run.held && !has_holes(run)).count();
+        let free = self.runs.iter().take_while(|run| !run.compacting && !run.held && !has_holes(run)).count();
         let all = free == self.runs.len() && self.space().garbage_ratio() >= garbage_ratio;
         let alike = (0..free).find_map(|first| {
             let largest = 3 * self.runs[first].bytes.max(SMALL_RUN_BYTES);

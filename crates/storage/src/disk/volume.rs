@@ -23,7 +23,7 @@ use crate::removal::free_bytes;
 /// A process exits with this code when it can no longer vouch for its disk.
 pub const DISK_FAILURE_EXIT_CODE: i32 = 74;
 
-/// Copies and merges leave this much free, for the log and for flushes.
+/// Copies and compactions leave this much free, for the log and for flushes.
 const RESERVE_BYTES: u64 = 32 << 20;
 
 /// Files by which the next process would trust the disk.
@@ -288,7 +288,7 @@ impl Volume {
         free_bytes(&self.folder)
     }
 
-    /// What a merge may write.
+    /// What a compaction may write.
     pub fn room(&self) -> u64 {
         self.free_bytes().saturating_sub(RESERVE_BYTES)
     }

@@ -1,4 +1,4 @@
-//! Copies between stores in memory. A replica's files are a name and a length, and a merge gives them a new name.
+//! Copies between stores in memory. A replica's files are a name and a length, and a compaction gives them a new name.
 
 use std::io;
 
@@ -44,7 +44,7 @@ impl Replica {
             clock: self.clock.clone(),
             holes,
             padding_bytes: self.padding_bytes,
-            files: (disk, self.merges),
+            files: (disk, self.compactions),
         }
     }
 }
@@ -56,9 +56,9 @@ impl MemoryStore {
     }
 
     /// Replaces all of a replica's files, unless they are held.
-    pub fn merge(&mut self, shard: ShardId) {
+    pub fn compact(&mut self, shard: ShardId) {
         if !self.held_files.contains(&shard) {
-            self.change(shard, Change::Merge);
+            self.change(shard, Change::Compaction);
         }
     }
 

@@ -53,7 +53,7 @@ fn a_flush_ends_only_on_sectors_that_can_be_read() {
 }
 
 #[test]
-fn a_merge_ends_only_on_sectors_that_can_be_read() {
+fn a_compaction_ends_only_on_sectors_that_can_be_read() {
     let home = Home::new();
     let device = Device::under(home.data());
     let mut running = home.open(Limits::default());

@@ -40,7 +40,7 @@ pub struct Device {
     pub tears_writes: AtomicBool,
     /// Or it leaves each block that any file has in flight old, new, empty or scrambled, by this seed.
     pub spoils_blocks: Mutex<Option<StdRng>>,
-    pub stalls_merges: AtomicBool,
+    pub stalls_compactions: AtomicBool,
     pub stalls_flushes: AtomicBool,
     pub stalls_manifests: AtomicBool,
     /// The next table to be synced first has a bit flipped at this offset.
@@ -193,7 +193,7 @@ impl Device {
     fn sync(&self, open_file: &Path) -> bool {
         let stalls =
             |flag: &AtomicBool, name| flag.load(SeqCst) && std::thread::current().name() == Some(name);
-        while stalls(&self.stalls_merges, "ebb-merge")
+        while stalls(&self.stalls_compactions, "ebb-merge")
             || stalls(&self.stalls_flushes, "ebb-flush")
             || stalls(&self.stalls_manifests, "ebb-manifest")
         {

@@ -1,4 +1,4 @@
-//! A shard's clock goes wherever its rows do, and what has expired by it is merged away.
+//! A shard's clock goes wherever its rows do, and what has expired by it is compacted away.
 
 use std::time::{Duration, Instant};
 

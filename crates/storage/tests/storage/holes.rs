@@ -43,7 +43,7 @@ fn filled(home: &Home, shard: ShardId) -> Running {
     running.store.hold_files(shard, true);
     for version in [1, 2] {
         write(&mut running, shard, (0..KEYS).map(|number| (key(number), Some(value(number, version)))));
-        // Holds the new run too, so that none is merged.
+        // Holds the new run too, so that none is compacted.
         drop(running.store.export(shard, 0));
     }
     running
@@ -97,7 +97,7 @@ fn wanted(running: &mut Running) -> Option<Place> {
 fn a_bad_block_costs_only_its_keys_and_nothing_hides_it() {
     let (home, target_home) = (Home::in_memory(), Home::in_memory());
     let mut running = damaged(&home, SHARD, 7);
-    // Flushes and merges go on above it.
+    // Flushes and compactions go on above it.
     (0..20).for_each(|round| write(&mut running, SHARD, other_rows(round)));
     drop(running);
     let mut running = home.open(LIMITS);

@@ -13,7 +13,7 @@ use ebb_storage::{Limits, Options};
 
 use crate::support::{Home, Running, SHARD, TINY, at, copy, flip_bit, numbered, put, spoil_table};
 
-/// Nothing is flushed or merged unasked, and a run of 200 entries has several tables.
+/// Nothing is flushed or compacted unasked, and a run of 200 entries has several tables.
 fn limits() -> Limits {
     Limits { table_bytes: TINY.table_bytes, ..Limits::default() }
 }
@@ -69,7 +69,7 @@ fn flushed_runs_come_back_in_order_with_their_deletions_but_make_no_witness() {
 }
 
 #[test]
-fn merged_runs_come_back() {
+fn compacted_runs_come_back() {
     let home = Home::in_memory();
     let mut running = flushed(&home, SHARD, &Vec::from_iter((1..=9).map(|run| run * 10)));
     running.eventually(|| home.files("table").len() < 9);

@@ -33,7 +33,7 @@ fn read_ahead(running: &mut Running, exclusion: Exclusion) {
     running.store.order_read_back(ReadBackOrder {
         exclusions: [exclusion].into(),
         shards: [(SHARD, exclusion)].into(),
-        defers_merges: false,
+        defers_compactions: false,
     });
     running.store.pace_read_back(Some(Duration::from_secs(60)), 0.5);
     running.until(|store| store.bytes_to_read_back() == 0);
@@ -58,7 +58,7 @@ fn a_table_that_was_read_beside_the_drain_is_not_read_again_even_after_a_restart
 /// With no time for the drain's end, nothing is read ahead.
 fn exclude(running: &mut Running) {
     let (exclusions, shards) = ([EXCLUSION].into(), [(SHARD, EXCLUSION)].into());
-    running.store.order_read_back(ReadBackOrder { exclusions, shards, defers_merges: false });
+    running.store.order_read_back(ReadBackOrder { exclusions, shards, defers_compactions: false });
 }
 
 #[test]
@@ -226,10 +226,10 @@ fn a_table_that_is_flushed_or_arrives_between_two_proofs_is_read_too() {
 }
 
 #[test]
-fn deferred_merges_wait_until_a_tree_is_crowded_and_then_leave_nothing_to_read() {
+fn deferred_compactions_wait_until_a_tree_is_crowded_and_then_leave_nothing_to_read() {
     let home = Home::in_memory();
     let mut running = home.open(Limits { window_bytes: Limits::default().window_bytes, ..TINY });
-    running.store.defer_merges(true);
+    running.store.defer_compactions(true);
     let tables = Vec::from_iter((0..23).map(|_| write_table(&home, &mut running, SHARD)));
     read_ahead(&mut running, EXCLUSION);
     assert!(running.vouches(SHARD));
@@ -237,13 +237,13 @@ fn deferred_merges_wait_until_a_tree_is_crowded_and_then_leave_nothing_to_read()
     running.store.pace_read_back(None, 1.0);
     write_table(&home, &mut running, SHARD);
     // A file's removal wakes nobody.
-    let is_merged = |_| {
+    let is_compacted = |_| {
         running.sync();
         running.store.maintain();
         std::thread::sleep(Duration::from_millis(10));
         !tables[22].exists()
     };
-    assert!((0..6000).any(is_merged));
+    assert!((0..6000).any(is_compacted));
     assert_eq!(running.store.bytes_to_read_back(), 0);
 }
 

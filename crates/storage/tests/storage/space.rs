@@ -103,11 +103,11 @@ fn overwrites_and_deletions_give_their_space_back() {
     assert_eq!(running.store.scan(SHARD, 0, 1000).unwrap().keys.len(), 50);
 }
 
-/// Whether writes are held back after `keys` keys have been written in turn, 800 times, and no merge has ended.
-fn is_held_back_with_merges_stalled(keys: u64) -> bool {
+/// Whether writes are held back after `keys` keys have been written in turn, 800 times, and no compaction has ended.
+fn is_held_back_with_compactions_stalled(keys: u64) -> bool {
     let home = Home::in_memory();
     let device = Device::under(home.data());
-    device.stalls_merges.store(true, SeqCst);
+    device.stalls_compactions.store(true, SeqCst);
     let limits = Limits { window_bytes: 128 << 10, segment_bytes: 1 << 20, table_bytes: 1 << 20, ..TINY };
     let mut running = home.open(limits);
     running.store.hold_log(SHARD, false);
@@ -121,19 +121,19 @@ fn is_held_back_with_merges_stalled(keys: u64) -> bool {
     // Each batch is flushed as a run, and 16 runs are too few to hold anything back.
     (0..800).step_by(50).for_each(|first| write(&mut running, first..first + 50));
     let was_held_back = running.store.back_pressure() == 1.0;
-    device.stalls_merges.store(false, SeqCst);
+    device.stalls_compactions.store(false, SeqCst);
     running.until(|store| store.back_pressure() == 0.0 && store.usage(SHARD).bytes < 2 * keys * 1000);
     was_held_back
 }
 
 #[test]
-fn overwrites_wait_for_the_merges_that_free_their_garbage_and_new_keys_do_not() {
-    assert!(is_held_back_with_merges_stalled(200));
-    assert!(!is_held_back_with_merges_stalled(800));
+fn overwrites_wait_for_the_compactions_that_free_their_garbage_and_new_keys_do_not() {
+    assert!(is_held_back_with_compactions_stalled(200));
+    assert!(!is_held_back_with_compactions_stalled(800));
 }
 
 #[test]
-fn a_little_garbage_is_merged_only_once_writes_pause() {
+fn a_little_garbage_is_compacted_only_once_writes_pause() {
     const KEYS: u64 = 20;
     let home = Home::in_memory();
     let limits = Limits { window_bytes: 128 << 10, segment_bytes: 1 << 20, table_bytes: 1 << 20, ..TINY };
@@ -480,7 +480,7 @@ fn long_keys_that_are_deleted_among_short_ones_give_their_space_back() {
 }
 
 #[test]
-fn a_crowded_disk_is_spared_the_merges_of_a_tree_with_few_runs() {
+fn a_crowded_disk_is_spared_the_compactions_of_a_tree_with_few_runs() {
     let home = Home::in_memory();
     let mut running = home.open(Limits::default());
     running.store.sync_cycle = Duration::from_millis(7);

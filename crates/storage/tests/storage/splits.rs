@@ -182,17 +182,17 @@ fn each_key_is_counted_once_if_its_entry_is_committed_after_a_split() {
 }
 
 #[test]
-fn merged_tables_end_where_the_shard_will_split_and_need_no_trim() {
+fn compacted_tables_end_where_the_shard_will_split_and_need_no_trim() {
     let home = Home::in_memory();
     let limits = Limits { table_bytes: 1 << 20, tick: std::time::Duration::from_millis(10), ..TINY };
     let mut running = home.open(limits);
     running.store.expect_splits_of(sharding(1));
     running.store.hold_log(FIRST, false);
-    // Overwrites, and a shard that is kept compact, leave one merged run.
+    // Overwrites, and a shard that is kept compact, leave one compacted run.
     running.store.keep_compact([FIRST].into());
     for _ in 0..2 {
         write(&mut running, 1..=2000);
-        // One flush of both rounds would leave nothing to merge.
+        // One flush of both rounds would leave nothing to compact.
         running.until(|store| store.usage(FIRST).backlog_bytes == 0);
     }
     running.until(|store| store.usage(FIRST).bytes < 250_000);

@@ -139,7 +139,7 @@ impl Rig<'_> {
         ebb.create(&format!("members: {}, shards: {}, {}", shape.members, shape.shards, options.spec)).await
     }
 
-    /// Waits for the merges and the moves that writing the data has set off.
+    /// Waits for the compactions and the moves that writing the data has set off.
     async fn settle(&self) -> Result<()> {
         note("Waiting for the disks to fall quiet");
         self.until("the disks are still busy", async || {

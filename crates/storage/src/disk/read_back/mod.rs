@@ -161,7 +161,7 @@ impl DiskStore {
     pub fn order_read_back(&mut self, order: ReadBackOrder) {
         order.exclusions.iter().for_each(|exclusion| self.read_back.passes.hear_of(*exclusion, now()));
         self.read_back.order = order;
-        // Their merges may no longer have to wait.
+        // Their compactions may no longer have to wait.
         self.replicas.mark_all_changed();
         self.read_tables_back();
     }

@@ -1,4 +1,4 @@
-//! Chooses which runs to merge or trim, and in which order, and takes in the results.
+//! Chooses which runs to compact or trim, and in which order, and takes in the results.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,19 +10,19 @@ use ebb_protocol::sharding::Sharding;
 use super::DiskStore;
 use super::garbage::DELETED_RATIO;
 use super::housekeeping::Activity;
-use super::jobs::{Lane, MergePlan, Subject};
+use super::jobs::{CompactionPlan, Lane, Subject};
 use super::table::Fault;
 use super::tree::Run;
 
-pub const LANES: [Lane; 3] = [Lane::SmallMerge, Lane::LargeMerge, Lane::TrimForCopy];
+pub const LANES: [Lane; 3] = [Lane::SmallCompaction, Lane::LargeCompaction, Lane::TrimForCopy];
 /// A tree with this many runs is well on its way to holding writes back.
 const URGENT_RUNS: usize = 28;
-/// Each run slows reads a little. Where the disk is what is short, a tree may have this many before any is merged.
+/// Each run slows reads a little. Where the disk is what is short, a tree may have this many before any is compacted.
 const RUNS_ON_A_CROWDED_DISK: usize = 16;
 const RUNS_IN_A_REMOVAL: usize = 24;
 /// Only dozens of logs that wait for one disk call for so long a cycle.
 const CROWDED_SYNC_CYCLE: Duration = Duration::from_millis(5);
-/// A shard that is short of room is merged at this little garbage.
+/// A shard that is short of room is compacted at this little garbage.
 const COMPACT_GARBAGE_RATIO: f64 = 0.05;
 /// A run of this part of a full table, or more, gets a table on each side of its shard's next split.
 const LEAST_DIVIDED_PART: u64 = 32;
@@ -40,17 +40,17 @@ pub enum Need {
 
 /// What the state of the whole store means for each tree.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub struct MergePolicy {
+pub struct CompactionPolicy {
     /// A small member under overwrites would otherwise write all its data again after every other flush, to free
     /// less than its log takes.
     lets_garbage_gather: bool,
     /// Garbage is freed only while writes pay for it.
     is_deferring: bool,
-    /// A tree with fewer is merged only for its garbage.
+    /// A tree with fewer is compacted only for its garbage.
     tolerated_runs: usize,
     /// Nothing has been written for a while.
     is_idle: bool,
-    /// The member's garbage, while writes pay for it. No tree waits for more, so they never pay with nothing to merge.
+    /// The member's garbage, while writes pay for it. No tree waits for more, so they never pay with nothing to compact.
     priced_percent: Option<u64>,
 }
 
@@ -67,12 +67,12 @@ impl DiskStore {
         self.housekeeping.map_sharding = sharding;
     }
 
-    /// Puts off the merges that can wait. In a removal they would take the disk from copies, and rewrite what is about to be
-    /// destroyed or has just been read back.
-    pub fn defer_merges(&mut self, defers: bool) {
-        if std::mem::replace(&mut self.housekeeping.defers_merges, defers) != defers {
+    /// Puts off the compactions that can wait. In a removal they would take the disk from copies, and rewrite what is
+    /// about to be destroyed or has just been read back.
+    pub fn defer_compactions(&mut self, defers: bool) {
+        if std::mem::replace(&mut self.housekeeping.defers_compactions, defers) != defers {
             if defers {
-                self.jobs.call_off_merges();
+                self.jobs.call_off_compactions();
             }
             self.look_again_soon();
         }
@@ -82,17 +82,17 @@ impl DiskStore {
         StoreVitals {
             cache_hits: self.reads.cache_hits,
             cache_misses: self.reads.cache_misses,
-            compactions_owed: self.summaries.merges.iter().map(|queue| queue.len() as u64).sum(),
+            compactions_owed: self.summaries.compactions.iter().map(|queue| queue.len() as u64).sum(),
             garbage_bytes: self.summaries.space.garbage,
             throttle_micros: self.throttle().as_micros() as u64,
         }
     }
 
-    pub(super) fn merge_policy(&self) -> MergePolicy {
+    pub(super) fn compaction_policy(&self) -> CompactionPolicy {
         let (space, window) = (self.summaries.space, self.limits.window_bytes);
-        let is_deferring = self.housekeeping.defers_merges && self.housekeeping.kept_compact.is_empty();
+        let is_deferring = self.housekeeping.defers_compactions && self.housekeeping.kept_compact.is_empty();
         let is_crowded = self.sync_cycle >= CROWDED_SYNC_CYCLE;
-        MergePolicy {
+        CompactionPolicy {
             is_deferring,
             tolerated_runs: match (is_deferring, is_crowded) {
                 (true, _) => RUNS_IN_A_REMOVAL,
@@ -106,22 +106,22 @@ impl DiskStore {
         }
     }
 
-    pub(super) fn merge_needs(&self, shard: ShardId) -> [Option<Need>; LANES.len()] {
+    pub(super) fn compaction_needs(&self, shard: ShardId) -> [Option<Need>; LANES.len()] {
         let choices = self.choices(shard);
         LANES.map(|lane| choices.iter().find(|choice| self.lane_for(choice) == lane).map(|it| it.need))
     }
 
-    pub(super) fn start_merges(&mut self) {
+    pub(super) fn start_compactions(&mut self) {
         for (index, lane) in LANES.into_iter().enumerate() {
-            if !self.jobs.has_room(lane) || self.summaries.merges[index].is_empty() {
+            if !self.jobs.has_room(lane) || self.summaries.compactions[index].is_empty() {
                 continue;
             }
             let room = self.table_cache.volume.room();
             let fits = |choice: &Choice| self.lane_for(choice) == lane && choice.output_bytes <= room;
-            let mut queue = self.summaries.merges[index].iter().rev();
+            let mut queue = self.summaries.compactions[index].iter().rev();
             let chosen = queue.find_map(|&(_, it)| Some((it, self.choices(it).into_iter().find(fits)?)));
             if let Some((shard, choice)) = chosen {
-                self.start_merge(shard, lane, choice);
+                self.start_compaction(shard, lane, choice);
                 self.summarize();
             }
         }
@@ -130,8 +130,8 @@ impl DiskStore {
     fn lane_for(&self, choice: &Choice) -> Lane {
         match choice.need {
             Need::TrimForCopy => Lane::TrimForCopy,
-            _ if choice.input_bytes > self.limits.table_bytes / 2 => Lane::LargeMerge,
-            _ => Lane::SmallMerge,
+            _ if choice.input_bytes > self.limits.table_bytes / 2 => Lane::LargeCompaction,
+            _ => Lane::SmallCompaction,
         }
     }
 
@@ -143,7 +143,7 @@ impl DiskStore {
             return choices;
         }
         for (place, run) in tree.runs.iter().enumerate().rev() {
-            if run.clip.is_some() && !run.merging && !self.suspects.are_in(run) {
+            if run.clip.is_some() && !run.compacting && !self.suspects.are_in(run) {
                 let shared = run.tables_to_trim().into_iter().filter(|(_, is_shared)| *is_shared);
                 let input_bytes = shared.map(|(table, _)| table.meta.bytes).sum();
                 let need = if replica.holds_files { Need::TrimForCopy } else { Need::Trim };
@@ -154,7 +154,7 @@ impl DiskStore {
         let is_compact = self.housekeeping.kept_compact.contains(&shard);
         let has_expired = tree.has_expired_by(if is_compact { COMPACT_GARBAGE_RATIO } else { DELETED_RATIO });
         if tree.runs.len() > 1 || has_expired {
-            let (policy, space) = (self.housekeeping.merge_policy, tree.space());
+            let (policy, space) = (self.housekeeping.compaction_policy, tree.space());
             let jitter = self.jitter(shard, tree.runs.last().map_or(0, |run| run.id));
             let priced_ratio = policy.priced_percent.map(|percent| percent as f64 / 100.0);
             let garbage_ratio = match is_compact {
@@ -175,9 +175,9 @@ impl DiskStore {
             };
             let (fan_in, has_holes) = (6 + jitter as usize % 3, |run: &Run| self.suspects.are_in(run));
             let fan_in = if tree.runs.len() < policy.tolerated_runs { usize::MAX } else { fan_in };
-            for runs in tree.runs_to_merge(garbage_ratio, fan_in, has_holes).into_iter().flatten() {
+            for runs in tree.runs_to_compact(garbage_ratio, fan_in, has_holes).into_iter().flatten() {
                 let input_bytes = tree.runs[runs.clone()].iter().map(|run| run.bytes).sum();
-                // A merge of all runs writes only what is live, so deleting keys gets a full disk going again.
+                // A compaction of all runs writes only what is live, so deleting keys gets a full disk going again.
                 let output_bytes = if runs.len() == tree.runs.len() {
                     space.live.saturating_sub(tree.expired_bytes())
                 } else {
@@ -190,38 +190,38 @@ impl DiskStore {
         choices
     }
 
-    fn start_merge(&mut self, shard: ShardId, lane: Lane, choice: Choice) {
+    fn start_compaction(&mut self, shard: ShardId, lane: Lane, choice: Choice) {
         let replica = self.replicas.change(shard);
         let subject = Subject::of(shard, replica, self.sharding);
         let all_runs = replica.tree.runs.len();
         let runs = &mut replica.tree.runs[choice.runs.clone()];
-        runs.iter_mut().for_each(|run| run.merging = true);
+        runs.iter_mut().for_each(|run| run.compacting = true);
         if matches!(choice.need, Need::Trim | Need::TrimForCopy) {
             return self.jobs.trim(lane, subject, runs[0].clone(), choice.need == Need::TrimForCopy);
         }
         let is_large = choice.output_bytes >= self.limits.table_bytes / LEAST_DIVIDED_PART;
-        let plan = MergePlan {
+        let plan = CompactionPlan {
             is_oldest: choice.runs.end == all_runs,
             is_urgent: all_runs >= URGENT_RUNS
                 || self.housekeeping.debt.bytes >= self.limits.window_bytes / 2,
-            is_paid_for: self.housekeeping.merge_policy.priced_percent.is_some(),
+            is_paid_for: self.housekeeping.compaction_policy.priced_percent.is_some(),
             boundary: self.housekeeping.map_sharding.next_boundary(shard).filter(|_| is_large),
         };
-        self.jobs.merge(lane, subject, runs.to_vec(), plan);
+        self.jobs.compact(lane, subject, runs.to_vec(), plan);
     }
 
-    pub(super) fn finish_merge(
+    pub(super) fn finish_compaction(
         &mut self,
         subject: Subject,
         inputs: &[u64],
-        merged: Result<Option<Run>, Fault>,
+        compacted: Result<Option<Run>, Fault>,
     ) {
         let Some(replica) = self.unchanged(&subject) else { return };
         let runs = &mut replica.tree.runs;
         let first = runs.iter().position(|run| run.id == inputs[0]).expect("runs stay while they are merged");
         let inputs = first..first + inputs.len();
         let is_trim = inputs.len() == 1 && runs[first].clip.is_some();
-        match merged {
+        match compacted {
             // It replaces two tables at most, and spares a copy the rows of other shards.
             Ok(run) if is_trim => {
                 let held = runs[first].held;
@@ -230,14 +230,14 @@ impl DiskStore {
             }
             // It began before a copy did, which must find the same files if it is resumed.
             Ok(_) if runs[inputs.clone()].iter().any(|run| run.held) => {
-                runs[inputs].iter_mut().for_each(|run| run.merging = false);
+                runs[inputs].iter_mut().for_each(|run| run.compacting = false);
             }
             Ok(run) => {
                 runs.splice(inputs, run);
                 self.log_manifest(subject.shard);
             }
             Err(fault) => {
-                runs[inputs].iter_mut().for_each(|run| run.merging = false);
+                runs[inputs].iter_mut().for_each(|run| run.compacting = false);
                 self.take_fault(fault);
             }
         }
