@@ -52,7 +52,7 @@ The generation's limit was at first a constant, 2^48. A guest that claimed it to
 | A floor for each token | It changes the stored list, and leaves the seats to be taken |
 | **Refuse a claim of over 5 minutes past the member's time of day, and name one that would do** | Kept. The floor itself is always allowed, so nobody is shut out. The gateway lowers its generation on that slot alone, so one member's slow clock reaches no other's slots |
 
-A guest can still fill a slot's 4,096 seats. That costs another gateway a round trip, or an `UNCERTAIN` if its write is in doubt just then. The test is `a_guests_generation_costs_no_other_gateway_its_receipt_or_a_write`.
+A guest can still fill a slot's 4,096 seats. That costs another gateway a round trip, or an `UNCERTAIN` if its write is in doubt just then. The test is `a_guests_generation_costs_no_other_gateway_its_dedup_record_or_a_write`.
 
 An honest gateway with a clock far ahead would take live gateways' seats, and applications' machines are less looked after than hosts. So a local gateway ranks its session by the orchestrator's time, whenever it has heard that since its machine booted.
 

@@ -51,7 +51,7 @@ the audit's checks.
 | `writes_whose_primary_dies_before_it_answers_get_their_original_replies` | `clients` |
 | `default_clients_count_exactly_through_a_shrink_a_crash_and_the_deletion_of_every_pod` | `clients` |
 | `a_slot_remembers_only_its_highest_sessions_and_never_takes_a_forgotten_one_back` | `replication` |
-| `receipts_outlast_flushes_restarts_and_copies_and_are_neither_scanned_nor_counted` | `storage` |
+| `dedup_records_outlast_flushes_restarts_and_copies_and_are_neither_scanned_nor_counted` | `storage` |
 
 ## 4. Zone spread
 

@@ -15,4 +15,4 @@ takes every session in the first format as marked. A deleted receipt makes the s
 **Cost.** A gateway that is cut off from a live primary for over 20 s, just after a write with a long reply has run, gives `UNCERTAIN` for it.
 
 **Tests.** `a_silent_gateways_replies_go_and_its_requests_never_run_again` in the `replication` crate,
-`a_large_receipt_among_many_keys_gives_its_space_back_once_it_is_dropped` in `storage`, and `regressions/outage/dead_gateway_leaves_values_for_ever.py`.
+`a_large_dedup_record_among_many_keys_gives_its_space_back_once_it_is_dropped` in `storage`, and `regressions/outage/dead_gateway_leaves_values_for_ever.py`.

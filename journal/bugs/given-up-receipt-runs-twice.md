@@ -18,5 +18,5 @@ since an epoch takes no copy that was sent before it began. The test that said o
 session a seat, and the next copy of a write that had followed it then ran again. Now every numbered request passes the fence. So those two kinds also take one more round trip when they come first in an
 epoch, or race with another gateway's write on their slot.
 
-**Tests.** `a_request_whose_receipt_is_given_up_does_not_run_again` in `crates/replication/tests/damage.rs`, `a_restarted_list_...` in `crates/replication/src/receipts/tests.rs`, and
+**Tests.** `a_request_whose_dedup_record_is_given_up_does_not_run_again` in `crates/replication/tests/damage.rs`, `a_restarted_list_...` in `crates/replication/src/dedup/tests.rs`, and
 `a_first_copy_that_arrives_after_its_receipt_is_given_up_...` in `crates/member/tests/stopped_clock.rs`.

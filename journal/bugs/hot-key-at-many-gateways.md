@@ -12,5 +12,5 @@ ahead can still evict a live one, which costs at worst an `UNCERTAIN` in a failo
 
 **Cost.** The list has a second format, in pages of 64, and the first is still read. A page is rewritten once in 5 minutes for each gateway and slot.
 
-**Tests.** `a_thousand_live_gateways_keep_their_receipts_among_many_dead_ones` and `the_rows_of_the_first_format_are_read_and_swept` in the
+**Tests.** `a_thousand_live_gateways_keep_their_dedup_records_among_many_dead_ones` and `the_rows_of_the_first_format_are_read_and_swept` in the
 `replication` crate, and `regressions/wrong/hot_key_at_many_gateways.py`.

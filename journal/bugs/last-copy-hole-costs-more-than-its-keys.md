@@ -14,4 +14,4 @@ We had left this out, since a few seconds of passing errors would have marked ev
 
 **Cost.** The mark stays, even if the hole is mended later. In those slots a gateway's first write gets `UNCERTAIN` if a failover leaves it in doubt. No format changes.
 
-**Tests.** `a_new_request_does_without_receipts_in_a_hole_and_none_that_ran_runs_again`, the script of this name, and `receipts_beyond_parity_stop_their_slots`.
+**Tests.** `a_new_request_does_without_dedup_records_in_a_hole_and_none_that_ran_runs_again`, the script of this name, and `receipts_beyond_parity_stop_their_slots`.

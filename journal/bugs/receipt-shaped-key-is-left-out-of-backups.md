@@ -10,4 +10,4 @@
 
 **Cost.** Those names are reserved. One that a client wrote under an earlier release stays hidden with the receipts.
 
-**Tests.** `a_key_that_would_be_hidden_as_an_old_receipt_is_never_written`, and the script of this name. Two tests that planted receipts with `SET` now plant them in the store, or through release 0.4.0.
+**Tests.** `a_key_that_would_be_hidden_as_an_old_dedup_record_is_never_written`, and the script of this name. Two tests that planted receipts with `SET` now plant them in the store, or through release 0.4.0.

@@ -14,6 +14,6 @@ gateways send the rest again. A log whose oldest receipt has waited nearly 10 s 
 
 **Cost.** None in format.
 
-**Tests.** `an_uncommitted_value_counts_as_read` and `tests/bounds.rs` in the `replication` crate, `the_largest_receipt_goes_in_a_copy` in `storage`,
+**Tests.** `an_uncommitted_value_counts_as_read` and `tests/bounds.rs` in the `replication` crate, `the_largest_dedup_record_goes_in_a_copy` in `storage`,
 `a_frame_takes_the_largest_entries_of_an_earlier_release` in `net`, and `regressions/outage/short_epoch_entry_crashes_for_ever.py`.
 By hand, two homes in which 02cd9fd had panicked converged within 9 s of a start on this build.

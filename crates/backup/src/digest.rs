@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ebb_protocol::backup::{Row, Slots, overlap};
-use ebb_protocol::log::receipt_rank;
+use ebb_protocol::log::dedup_rank;
 use ebb_protocol::slots::{first_rank, rank_of, slot_of_rank};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -75,8 +75,7 @@ impl Archive {
             let rows = fetched.next().await?;
             on_chunk(&tables[table].chunks[at], rows.len());
             for row in rows.iter().filter(|_| expected.is_some()) {
-                let rank =
-                    receipt_rank(&row.key).filter(|_| row.is_token).unwrap_or_else(|| rank_of(&row.key));
+                let rank = dedup_rank(&row.key).filter(|_| row.is_token).unwrap_or_else(|| rank_of(&row.key));
                 let own = (table, found.hash(row));
                 open.entry((rank, key_hash(row))).and_modify(|other| *other = own.max(*other)).or_insert(own);
                 reached[table] = rank;

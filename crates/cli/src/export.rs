@@ -51,7 +51,7 @@ pub async fn run(client: &Client, Options { name, pattern, .. }: Options) -> Res
 pub fn from_folder(folder: &Path, pattern: Option<String>) -> Result<()> {
     let (mut out, now) = (Output::begin()?, Timestamp::now().as_millisecond());
     let is_wanted = |key: &[u8]| {
-        !ebb_resp::is_old_receipt(key)
+        !ebb_resp::is_old_dedup_record(key)
             && pattern.as_ref().is_none_or(|it| ebb_resp::matches(it.as_bytes(), key))
     };
     ebb_storage::read_folder(&data_folder(folder)?, |Effect { key, value }, clock| {

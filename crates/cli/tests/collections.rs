@@ -262,7 +262,7 @@ fn a_full_cluster_takes_every_write_that_shrinks_a_collection() {
     let ebb = Ebb::up_with("a=1,b=1,c=1");
     ebb.create("db", "members: 3, coordinators: 3, shards: 1, volumeSize: 2MiB");
     let mut client = log_in_as_proxy(&ebb.endpoint("db"));
-    // Their replies are too long for a full shard's receipts, so each pop is previewed first.
+    // Their replies are too long for a full shard's deduplication records, so each pop is previewed first.
     let mut members = BTreeSet::from_iter((0..100).map(|number| format!("{number:0100}")));
     call(&mut client, &format!("SADD set {}", Vec::from_iter(members.clone()).join(" ")));
     for line in ["HSET hash a long b long", "ZADD zset 1 a 2 b", "RPUSH list a b c"] {

@@ -25,7 +25,7 @@ pub struct Forward<O> {
     pub age_micros: u32,
     /// For a copy that has no turn, what [`Lifetime::sent`](ebb_protocol::operation::Lifetime::sent) is to the others.
     pub sent: Option<Time>,
-    /// `None` only lets the shard drop the session's receipts that the stamp says are no longer needed.
+    /// `None` only lets the shard drop the session's deduplication records that the stamp says are no longer needed.
     pub operation: Option<O>,
 }
 
@@ -65,7 +65,7 @@ pub enum Verdict {
     Forgotten {
         newest: u64,
     },
-    /// If the stamp says that it is a repeat, this is in its receipt, and so holds for every copy.
+    /// If the stamp says that it is a repeat, this is in its dedup record, and so holds for every copy.
     NoRoom,
     Uncertain,
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use ebb_check::{Connection, Dialler, Value as Reply, write_command};
-use ebb_protocol::old_receipts::tag_of;
+use ebb_protocol::old_dedup::tag_of;
 use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of, slot_of};
 use ebb_protocol::value::ValueType;
 use serde::Serialize;

@@ -1,5 +1,5 @@
-//! What a write costs in the cores and the store, with receipts and without: a gateway and three replicas in one
-//! thread, with every message encoded but no socket.
+//! What a write costs in the cores and the store, with deduplication records and without: a gateway and three replicas
+//! in one thread, with every message encoded but no socket.
 //!
 //! `cargo run --release -p ebb-member --example write_path -- /dev/shm`
 
@@ -42,7 +42,7 @@ const BOOT: BootId = BootId(1);
 
 struct Cluster {
     members: Vec<Core<DiskStore, Request>>,
-    keeps_receipts: bool,
+    keeps_dedup_records: bool,
     idle_clients: Vec<ClientId>,
     answered: u64,
     buffer: Vec<u8>,
@@ -120,7 +120,7 @@ impl Shell<Request> for Cluster {
 
     fn send(&mut self, _: MemberId, forward: &Forward<&Request>) {
         let mut forward: Forward<Request> = self.carry(forward);
-        if !self.keeps_receipts {
+        if !self.keeps_dedup_records {
             (forward.stamp.turn, forward.stamp.after) = (None, 0);
         }
         self.members[0].take(0, forward);
@@ -151,7 +151,7 @@ fn usage() -> (f64, f64) {
     ((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64, io.wchar as f64)
 }
 
-fn run(folder: &Path, keeps_receipts: bool) {
+fn run(folder: &Path, keeps_dedup_records: bool) {
     let home = tempfile::tempdir_in(folder).unwrap();
     let (waker, wakes) = mpsc::channel();
     let open = |id: u32| {
@@ -185,7 +185,7 @@ fn run(folder: &Path, keeps_receipts: bool) {
     let idle_clients = (0..CLIENTS).collect();
     let mut cluster = Cluster {
         members,
-        keeps_receipts,
+        keeps_dedup_records,
         idle_clients,
         answered: 0,
         buffer: Vec::new(),
@@ -212,7 +212,7 @@ fn run(folder: &Path, keeps_receipts: bool) {
     }
     let (after, writes) = (usage(), WRITES as f64);
     println!(
-        "receipts {keeps_receipts:5}: {:.2} µs, {:.1} B to a follower, {:.1} B to each replica's files, {:.0} writes/s",
+        "receipts {keeps_dedup_records:5}: {:.2} µs, {:.1} B to a follower, {:.1} B to each replica's files, {:.0} writes/s",
         (after.0 - before.0) * 1e6 / writes,
         cluster.replicated_bytes as f64 / writes,
         (after.1 - before.1) / 3.0 / writes,

@@ -59,7 +59,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                     member.peers.notice_all(member.node.borrow().routing());
                 }
                 let until = member.now() + TURN;
-                let has_swept = member.node.borrow_mut().sweep_receipts(|| member.now() < until);
+                let has_swept = member.node.borrow_mut().sweep_dedup_records(|| member.now() < until);
                 if has_swept || member.node.borrow().wants_flush() {
                     drop(member.feed());
                 }

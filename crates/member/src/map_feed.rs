@@ -16,7 +16,7 @@ use ebb_protocol::clients::{ClientNews, ClientTable, TableChanges, Usage};
 use ebb_protocol::control::Report;
 use ebb_protocol::map::{GatewayAddress, MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
-use ebb_protocol::old_receipts::is_old_receipt;
+use ebb_protocol::old_dedup::is_old_dedup_record;
 use ebb_protocol::store::Store;
 use ebb_protocol::waits::SlowPart;
 use ebb_protocol::{MemberId, ShardId};
@@ -206,7 +206,9 @@ fn led_keys(member: &Member, recounts: &Recounts) -> Vec<ShardCount> {
         let (first_slot, last_slot) = node.routing().sharding().slots(shard).into_inner();
         let count = KeyCount {
             keys: match recounts.get(&(first_slot, last_slot)) {
-                Some(Recounted::Keys(keys)) => keys.iter().filter(|key| !is_old_receipt(key)).count() as u64,
+                Some(Recounted::Keys(keys)) => {
+                    keys.iter().filter(|key| !is_old_dedup_record(key)).count() as u64
+                }
                 Some(Recounted::About(keys)) => *keys,
                 None => usage.keys,
             },

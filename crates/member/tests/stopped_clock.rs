@@ -127,8 +127,8 @@ impl Cluster {
         }
     }
 
-    /// As `ebb recover` does, when no replica can read the slot's receipts.
-    fn give_up_receipts(&mut self, slot: u16) {
+    /// As `ebb recover` does, when no replica can read the slot's deduplication records.
+    fn give_up_dedup_records(&mut self, slot: u16) {
         let (shard, ranks) = (ShardId(0), first_rank(slot)..first_rank(slot + 1));
         self.members.iter_mut().for_each(|member| member.set_time(Time::from_secs(1)));
         self.run();
@@ -291,7 +291,7 @@ fn a_release_after_the_holds_limit_voids_the_cut_even_before_the_next_tick() {
 
 /// Request 1's first copy is held up, while its second copy runs and so does request 2, whose answer is lost.
 #[test]
-fn a_first_copy_that_arrives_after_its_receipt_is_given_up_lets_no_write_run_again() {
+fn a_first_copy_that_arrives_after_its_dedup_record_is_given_up_lets_no_write_run_again() {
     for first in [write, read] {
         let mut cluster = Cluster::new();
         cluster.write(9, 9);
@@ -302,7 +302,7 @@ fn a_first_copy_that_arrives_after_its_receipt_is_given_up_lets_no_write_run_aga
         };
         assert_eq!(repeat(&mut cluster, 1, first(1)), found(""));
         assert!(matches!(repeat(&mut cluster, 2, write(1)), Verdict::Done(_)));
-        cluster.give_up_receipts(1);
+        cluster.give_up_dedup_records(1);
         cluster.write(8, 8);
         let late = cluster.ask(1, first(1), Some(held)).verdict;
         assert_eq!(repeat(&mut cluster, 2, write(1)), Verdict::Uncertain, "request 2 ran twice");
@@ -311,7 +311,7 @@ fn a_first_copy_that_arrives_after_its_receipt_is_given_up_lets_no_write_run_aga
 }
 
 #[test]
-fn a_guests_generation_costs_no_other_gateway_its_receipt_or_a_write() {
+fn a_guests_generation_costs_no_other_gateway_its_dedup_record_or_a_write() {
     let (mut cluster, today) = (Cluster::new(), 1 << 31);
     cluster.members[0].set_machine_clock(MachineClock { unix: Time::from_secs(today), ..Default::default() });
     cluster.write(9, 9);

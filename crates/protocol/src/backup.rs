@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::expiry::{ClockRecord, Deadline};
 use crate::guard::Guard;
-use crate::log::{Effect, EntryId, receipt_rank};
+use crate::log::{Effect, EntryId, dedup_rank};
 use crate::operation::HOLD;
 use crate::sharding::Sharding;
 use crate::slots::{SLOTS, slot_of_rank};
@@ -93,9 +93,9 @@ pub struct Row {
 }
 
 impl Row {
-    /// With its slot. `None` for a row that means nothing to another cluster, such as a receipt.
+    /// With its slot. `None` for a row that means nothing to another cluster, such as a deduplication record.
     pub fn of(rank: u64, Effect { key, value }: Effect) -> Option<(u16, Self)> {
-        let (slot, is_hidden) = (slot_of_rank(rank)?, receipt_rank(&key) == Some(rank));
+        let (slot, is_hidden) = (slot_of_rank(rank)?, dedup_rank(&key) == Some(rank));
         (!is_hidden || Token::from_key(&key).is_some())
             .then_some((slot, Self { is_token: is_hidden, key, value }))
     }

@@ -42,19 +42,19 @@ impl Serialize for Effect {
     }
 }
 
-/// A receipt's key begins with its slot, in two bytes.
-const RECEIPT_KEY_BYTES: std::ops::RangeInclusive<usize> = 3..=7;
+/// A deduplication record's key begins with its slot, in two bytes.
+const DEDUP_KEY_BYTES: std::ops::RangeInclusive<usize> = 3..=7;
 
-/// Where a receipt's row is in a tree, or `None` if no receipt has this key. It lies among the keys of its slot. Its
-/// hash is the inverse of the one in [`rank_of`], so a user's key with the same bytes is another row.
-pub fn receipt_rank(key: &[u8]) -> Option<u64> {
-    let first = first_rank(receipt_slot(key)?);
+/// Where a dedup record's row is in a tree, or `None` if no dedup record has this key. It lies among the keys of its
+/// slot. Its hash is the inverse of the one in [`rank_of`], so a user's key with the same bytes is another row.
+pub fn dedup_rank(key: &[u8]) -> Option<u64> {
+    let first = first_rank(dedup_slot(key)?);
     Some(Token::from_key(key).map_or_else(|| first | (!rank_of(key) & (first_rank(1) - 1)), |it| it.rank()))
 }
 
-fn receipt_slot(key: &[u8]) -> Option<u16> {
+fn dedup_slot(key: &[u8]) -> Option<u16> {
     let slot = u16::from_be_bytes(*key.first_chunk()?);
-    let fits = RECEIPT_KEY_BYTES.contains(&key.len()) || key.len() == token::KEY_BYTES;
+    let fits = DEDUP_KEY_BYTES.contains(&key.len()) || key.len() == token::KEY_BYTES;
     (fits && usize::from(slot) < SLOTS).then_some(slot)
 }
 
@@ -81,24 +81,24 @@ enum Trailer {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub position: Position,
-    /// The position, the effects, the trailer and then any rows of receipts, in postcard. Part of the stored format.
+    /// The position, the effects, the trailer and then any rows of dedup records, in postcard. Part of the stored format.
     encoded: Bytes,
 }
 
 impl Entry {
     /// The entry that opens an epoch has no effects, and neither has a proof's.
     pub fn new(position: Position, effects: &[Effect], proof_nonce: Option<u64>) -> Self {
-        Self::with_receipts(position, effects, proof_nonce, &[])
+        Self::with_dedup_records(position, effects, proof_nonce, &[])
     }
 
     /// It has no checksum, as in earlier releases.
-    pub fn with_receipts(
+    pub fn with_dedup_records(
         position: Position,
         effects: &[Effect],
         proof_nonce: Option<u64>,
-        receipts: &[Effect],
+        dedup_records: &[Effect],
     ) -> Self {
-        Self::encode(position, effects, proof_nonce.map_or(Trailer::Empty, Trailer::Nonce), receipts)
+        Self::encode(position, effects, proof_nonce.map_or(Trailer::Empty, Trailer::Nonce), dedup_records)
     }
 
     /// The next entry of a log that has this checksum.
@@ -107,13 +107,13 @@ impl Entry {
         position: Position,
         effects: &[Effect],
         proof_nonce: Option<u64>,
-        receipts: &[Effect],
+        dedup_records: &[Effect],
     ) -> Self {
         let trailer = match proof_nonce {
             None => Trailer::After(previous),
             nonce => Trailer::Full { previous, nonce, whole: None },
         };
-        Self::encode(position, effects, trailer, receipts)
+        Self::encode(position, effects, trailer, dedup_records)
     }
 
     /// Opens an epoch for the primary of the one before, which has sealed nobody.
@@ -125,14 +125,14 @@ impl Entry {
         matches!(self.trailer(), Trailer::Succession(_))
     }
 
-    fn encode(position: Position, effects: &[Effect], trailer: Trailer, receipts: &[Effect]) -> Self {
+    fn encode(position: Position, effects: &[Effect], trailer: Trailer, dedup_records: &[Effect]) -> Self {
         let bytes = |effect: &Effect| effect.key.len() + effect.value.as_ref().map_or(0, Value::size);
         let room =
-            effects.iter().chain(receipts).map(|effect| EFFECT_OVERHEAD + bytes(effect)).sum::<usize>();
+            effects.iter().chain(dedup_records).map(|effect| EFFECT_OVERHEAD + bytes(effect)).sum::<usize>();
         let mut encoded = Vec::with_capacity(ENTRY_OVERHEAD + room);
         postcard::to_io(&(position, effects, trailer), &mut encoded).expect("memory takes any entry");
-        for row in receipts {
-            assert!(receipt_slot(&row.key).is_some(), "a receipt's key names its slot");
+        for row in dedup_records {
+            assert!(dedup_slot(&row.key).is_some(), "a receipt's key names its slot");
             postcard::to_io(row, &mut encoded).expect("memory takes any entry");
         }
         Self { position, encoded: encoded.into() }
@@ -162,18 +162,19 @@ impl Entry {
 
     /// Keys and values are slices of the entry, not copies.
     pub fn effects(&self) -> impl Iterator<Item = Effect> {
-        self.parts().map_while(|(effect, is_receipt)| (!is_receipt).then_some(effect))
+        self.parts().map_while(|(effect, is_dedup_record)| (!is_dedup_record).then_some(effect))
     }
 
-    pub fn receipts(&self) -> impl Iterator<Item = Effect> {
-        self.parts().filter_map(|(effect, is_receipt)| is_receipt.then_some(effect))
+    pub fn dedup_records(&self) -> impl Iterator<Item = Effect> {
+        self.parts().filter_map(|(effect, is_dedup_record)| is_dedup_record.then_some(effect))
     }
 
-    /// The effects and then the receipts, each after its rank in a tree. A record of the shard's clock has [`NO_RANK`].
+    /// The effects and then the dedup records, each after its rank in a tree. A record of the shard's clock has
+    /// [`NO_RANK`].
     pub fn rows(&self) -> impl Iterator<Item = (u64, Effect)> {
-        self.parts().map(|(effect, is_receipt)| match is_receipt {
+        self.parts().map(|(effect, is_dedup_record)| match is_dedup_record {
             true if effect.key == RECORD_KEY => (NO_RANK, effect),
-            true => (receipt_rank(&effect.key).expect(SOUND), effect),
+            true => (dedup_rank(&effect.key).expect(SOUND), effect),
             false => (rank_of(&effect.key), effect),
         })
     }
@@ -184,18 +185,18 @@ impl Entry {
             return self.clone();
         }
         let effects = self.effects().filter(|row| ranks.contains(&rank_of(&row.key)));
-        let receipts = self
-            .receipts()
-            .filter(|row| row.key == RECORD_KEY || ranks.contains(&receipt_rank(&row.key).expect(SOUND)));
+        let dedup_records = self
+            .dedup_records()
+            .filter(|row| row.key == RECORD_KEY || ranks.contains(&dedup_rank(&row.key).expect(SOUND)));
         let trailer = Trailer::Full {
             previous: self.previous(),
             nonce: self.proof_nonce(),
             whole: Some(self.checksum()),
         };
-        Self::encode(self.position, &Vec::from_iter(effects), trailer, &Vec::from_iter(receipts))
+        Self::encode(self.position, &Vec::from_iter(effects), trailer, &Vec::from_iter(dedup_records))
     }
 
-    /// Each with whether it is a receipt.
+    /// Each with whether it is a dedup record.
     fn parts(&self) -> impl Iterator<Item = (Effect, bool)> {
         let mut rest = &self.encoded[..];
         let (_, count): (Position, u32) = take(&mut rest).expect(SOUND);
@@ -256,7 +257,7 @@ impl Entry {
 fn read(mut encoded: &[u8]) -> Option<(Position, Trailer)> {
     let head = read_to_trailer(&mut encoded)?;
     while !encoded.is_empty() {
-        take_effect(&mut encoded).filter(|(key, _)| receipt_slot(key).is_some())?;
+        take_effect(&mut encoded).filter(|(key, _)| dedup_slot(key).is_some())?;
     }
     Some(head)
 }
@@ -298,8 +299,8 @@ ebb_pins::pin! {
         let effects = [Effect { key: "\0\x01key".into(), value: Some("value".into()) }];
         Entry::after(Checksum(3), Position { epoch: 1, index: 2 }, &effects, None, &effects).encoded
     };
-    "a receipt's rank": receipt_rank(b"\0\x01key").unwrap().to_be_bytes();
-    "a token's rank": receipt_rank(&[1; token::KEY_BYTES]).unwrap().to_be_bytes();
+    "a receipt's rank": dedup_rank(b"\0\x01key").unwrap().to_be_bytes();
+    "a token's rank": dedup_rank(&[1; token::KEY_BYTES]).unwrap().to_be_bytes();
 }
 
 #[cfg(test)]
@@ -332,15 +333,16 @@ mod tests {
     }
 
     #[test]
-    fn receipts_follow_the_older_form_and_are_no_effects() {
-        let receipt = Effect { key: Bytes::from_static(b"\x01\x02\x00"), value: Some("r".into()) };
-        let entry = Entry::with_receipts(POSITION, &effects(), None, std::slice::from_ref(&receipt));
+    fn dedup_records_follow_the_older_form_and_are_no_effects() {
+        let dedup_record = Effect { key: Bytes::from_static(b"\x01\x02\x00"), value: Some("r".into()) };
+        let entry =
+            Entry::with_dedup_records(POSITION, &effects(), None, std::slice::from_ref(&dedup_record));
         let older = Entry::new(POSITION, &effects(), None);
         assert_eq!(entry.encoded(), &[older.encoded(), &b"\x03\x01\x02\x00\x01\x01r"[..]].concat());
         assert!(Entry::is_sound(entry.encoded()) && entry.effects().eq(effects()));
         let (rank, row) = entry.rows().nth(2).unwrap();
         assert!(crate::slots::slot_of_rank(rank) == Some(0x102) && rank != rank_of(&row.key));
-        assert!(entry.receipts().eq([receipt]));
+        assert!(entry.dedup_records().eq([dedup_record]));
     }
 
     #[test]

@@ -24,8 +24,8 @@ pub enum Feature {
     /// A shard's clock record has the size of a jump in the time of day.
     ClockJumps,
 
-    /// A shard notes in a hidden row that the first release's receipts are gone.
-    SweptReceipts,
+    /// A shard notes in a hidden row that the first release's deduplication records are gone.
+    SweptDedupRecords,
 
     /// A table's footer names the log entries that bound it.
     TablesNameEntries,

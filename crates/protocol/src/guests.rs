@@ -53,8 +53,8 @@ impl GuestKeys {
         hex::encode(hmac::sign(&self.0, format!("guest key {}", token.0).as_bytes()))
     }
 
-    /// The id under which shards keep a guest's session. No guest can work it out, so none can reach the receipts of
-    /// another token or of a host. Part of the stored format.
+    /// The id under which shards keep a guest's session. No guest can work it out, so none can reach the deduplication
+    /// records of another token or of a host. Part of the stored format.
     pub fn session_of(&self, token: TokenId, claimed: u64) -> u64 {
         let tag = hmac::sign(&self.0, format!("guest session {} {claimed}", token.0).as_bytes());
         u64::from_le_bytes(*tag.as_ref().first_chunk().expect("it has 256 bits"))

@@ -26,7 +26,7 @@ pub mod log;
 pub mod map;
 pub mod metrics;
 pub mod neglect;
-pub mod old_receipts;
+pub mod old_dedup;
 pub mod operation;
 mod peers;
 pub mod read_back;

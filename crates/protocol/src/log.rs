@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::EpochNumber;
-pub use crate::entry::{Effect, Entry, receipt_rank};
+pub use crate::entry::{Effect, Entry, dedup_rank};
 use crate::guard::Guard;
 
 /// Two logs that hold the same position agree on everything up to it, unless their [`Checksum`]s differ there.

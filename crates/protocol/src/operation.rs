@@ -18,8 +18,9 @@ pub const HOLD: Duration = Duration::from_millis(500);
 pub const TOO_FEW_ZONES: &str = "writes need replicas in 3 zones, and fewer are available";
 /// A gateway raises its generation on a slot that it uses once that is this old.
 pub const RENEWAL_SECONDS: u64 = 300;
-/// A session's receipts on a slot are bulky if there are more than this, or if a reply is longer than the next.
-pub const MANY_RECEIPTS: usize = 16;
+/// A session's deduplication records on a slot are bulky if there are more than this, or if a reply is longer than the
+/// next.
+pub const MANY_DEDUP_RECORDS: usize = 16;
 const SHORT_REPLY_BYTES: usize = 64;
 /// A gateway always has room for a reply of this size. A full window of them is still small.
 pub const SMALL_REPLY_BYTES: usize = 4 << 10;
@@ -71,12 +72,17 @@ pub trait Keys {
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError>;
 }
 
-/// The same, with the receipts of the requests that have run.
-pub trait Receipts: Keys {
+/// The same, with the dedup records of the requests that have run.
+pub trait DedupRecords: Keys {
     fn recall(&mut self, stamp: &Stamp) -> Result<Recall, ReadError>;
     /// Records a numbered request that is [`Recall::Due`], atomically with its writes. Nothing may fail after this.
-    /// With no receipt, it only drops those that are no longer needed.
-    fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), ReadError>;
+    /// With no dedup record, it only drops those that are no longer needed.
+    fn keep(
+        &mut self,
+        stamp: &Stamp,
+        turn: Turn,
+        dedup_record: Option<&DedupRecord>,
+    ) -> Result<(), ReadError>;
     /// Whether a numbered request that is [`Recall::Due`] may follow those of other gateways. `serial` is a new one.
     fn pass_fence(&mut self, stamp: &Stamp, copy: Serials, serial: u64) -> Result<(), Fenced>;
     /// Takes back all that the operation has written to keys and tokens.
@@ -88,7 +94,7 @@ pub trait Receipts: Keys {
 pub enum Recall {
     /// It may run now.
     Due,
-    Ran(Receipt),
+    Ran(DedupRecord),
     /// The request that it must follow has not run.
     Early,
     /// It must not run, and there is no reply to give. Either a later request has run, so that its gateway no longer
@@ -109,7 +115,7 @@ pub enum Fenced {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Receipt {
+pub enum DedupRecord {
     /// Encoded for the client.
     Reply(Bytes),
     /// The digest of a reply that the gateway has already.
@@ -117,7 +123,7 @@ pub enum Receipt {
     NoRoom,
 }
 
-impl Receipt {
+impl DedupRecord {
     pub fn is_bulky(&self) -> bool {
         matches!(self, Self::Reply(reply) if reply.len() > SHORT_REPLY_BYTES)
     }
@@ -140,14 +146,14 @@ pub trait Operation {
         false
     }
 
-    /// What a primary calls. An operation that may arrive twice uses the receipts around [`Self::run`].
-    fn run_once(&self, shard: &mut dyn Receipts) -> Result<Self::Reply, ReadError> {
+    /// What a primary calls. An operation that may arrive twice uses the dedup records around [`Self::run`].
+    fn run_once(&self, shard: &mut dyn DedupRecords) -> Result<Self::Reply, ReadError> {
         self.run(shard)
     }
 
     /// What a primary calls after that has failed on damage that lasts. A reply tells the client so, and ends the
     /// request, which would otherwise be sent again and again ahead of others on its slot.
-    fn give_up(&self, _shard: &mut dyn Receipts) -> Option<Self::Reply> {
+    fn give_up(&self, _shard: &mut dyn DedupRecords) -> Option<Self::Reply> {
         None
     }
 }
@@ -183,7 +189,7 @@ pub struct Stamp {
     pub session: Session,
     /// It may run only once the request with this number has. 0 for none.
     pub after: u64,
-    /// `None` for a read that leaves no receipt.
+    /// `None` for a read that leaves no dedup record.
     pub turn: Option<Turn>,
 }
 
@@ -191,7 +197,7 @@ pub struct Stamp {
 pub struct Turn {
     /// Counts from 1, and may skip.
     pub number: u64,
-    /// The gateway will never ask for the receipt of a lower number.
+    /// The gateway will never ask for the dedup record of a lower number.
     pub oldest_open: u64,
     /// Another copy may have run, or may yet.
     pub is_repeat: bool,

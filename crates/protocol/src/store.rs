@@ -149,7 +149,7 @@ impl Ranks {
     }
 }
 
-/// Every live row of a tree, receipts too, from one place up to another.
+/// Every live row of a tree, deduplication records too, from one place up to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RowPage {
     /// The last entry in the tree.
@@ -258,8 +258,8 @@ pub trait Store {
     fn part(&mut self, shard: ShardId, key: &[u8], span: Span) -> Result<Option<Part>, ReadError> {
         Ok(self.value(shard, key)?.map(|value| value.part(span)))
     }
-    /// The same for a row of receipts, which no key can name, and which scans and counts of keys leave out.
-    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
+    /// The same for a row of dedup records, which no key can name, and which scans and counts of keys leave out.
+    fn dedup_record(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
     /// About `limit` live keys at or after a [`crate::slots::rank_of`], never splitting one rank.
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError>;
 

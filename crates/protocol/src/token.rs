@@ -1,7 +1,7 @@
 //! The names that clients give their writes with `ONCE`, and where a shard keeps them. Part of the stored format.
 //!
-//! A token's row is hidden like a receipt's. All of a slot's lie together at its start, so that a primary can go
-//! through them without reading the slot's keys.
+//! A token's row is hidden like a deduplication record's. All of a slot's lie together at its start, so that a primary
+//! can go through them without reading the slot's keys.
 
 use std::ops::Range;
 

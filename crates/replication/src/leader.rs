@@ -27,14 +27,14 @@ use ebb_protocol::{BootId, COPIES, MemberId, Time};
 use crate::candidate::Candidate;
 use crate::checksum::Checksums;
 use crate::comparison::Comparison;
+use crate::dedup::Budget;
 use crate::expiry;
 use crate::local::{Durable, Local, Term};
 use crate::message::{Answer, Ask, Testimony};
-use crate::old_receipts::Swept;
+use crate::old_dedup::Swept;
 use crate::overlay::{Overlay, View};
 use crate::progress::{Part, Progress};
 use crate::proof::Proof;
-use crate::receipts::Budget;
 use crate::requests::{Deferred, Request, Waiter, Waiters};
 use crate::timing;
 use crate::tokens::Tokens;
@@ -318,15 +318,15 @@ impl Leader {
             return None;
         }
         let has_scanned = view.has_scanned;
-        let (effects, mut receipts, observed, record) = view.finish();
+        let (effects, mut dedup_records, observed, record) = view.finish();
         assert!(effects.is_empty() || self.epoch.takes_writes(), "no write runs on too few replicas");
-        let (index, round) = if effects.is_empty() && receipts.is_empty() {
+        let (index, round) = if effects.is_empty() && dedup_records.is_empty() {
             let observed = record.map_or(observed, |record| self.append(local, Vec::new(), None, &[record]));
             self.wants_round = true;
             (if Guard::CommittedReplies.holds() { observed } else { 0 }, self.round + 1)
         } else {
-            receipts.extend(record);
-            (self.append(local, effects, None, &receipts), 0)
+            dedup_records.extend(record);
+            (self.append(local, effects, None, &dedup_records), 0)
         };
         waiters.push(
             self.term.epoch,
@@ -357,7 +357,7 @@ impl Leader {
     }
 
     /// Returns whether it added an entry.
-    pub fn sweep_receipts<S: Store, R>(&mut self, local: &mut Local<S, R>, budget: &mut Budget) -> bool {
+    pub fn sweep_dedup_records<S: Store, R>(&mut self, local: &mut Local<S, R>, budget: &mut Budget) -> bool {
         if self.serving_since.is_none() || self.stage != Stage::Active {
             return false;
         }
@@ -367,19 +367,19 @@ impl Leader {
         }
         let entry = (self.term.shard, local.log(self.term.shard).last().index + 1);
         let slots = local.routing.sharding().slots(self.term.shard);
-        let mut rows = self.overlay.receipts.sweep(&mut local.store, entry, slots, local.now, budget);
+        let mut rows = self.overlay.dedup_records.sweep(&mut local.store, entry, slots, local.now, budget);
         self.overlay.tokens.window = local.once_window;
         rows.extend(self.overlay.tokens.sweep(&mut local.store, local.now, budget));
         rows.extend(self.overlay.clock.sweep(local, (self.term.shard, &self.epoch.replicas)));
         if !rows.is_empty() {
             self.append(local, Vec::new(), None, &rows);
         }
-        self.sweep_old_receipts(local, budget) || !rows.is_empty()
+        self.sweep_old_dedup_records(local, budget) || !rows.is_empty()
     }
 
     /// Returns whether it added an entry.
-    fn sweep_old_receipts<S: Store, R>(&mut self, local: &mut Local<S, R>, budget: &mut Budget) -> bool {
-        let Swept { deletions, note } = self.overlay.old_receipts.sweep(local, self.term.shard, budget);
+    fn sweep_old_dedup_records<S: Store, R>(&mut self, local: &mut Local<S, R>, budget: &mut Budget) -> bool {
+        let Swept { deletions, note } = self.overlay.old_dedup.sweep(local, self.term.shard, budget);
         let has_rows = !deletions.is_empty() || note.is_some();
         if has_rows {
             self.append(local, deletions, None, note.as_slice());
@@ -393,7 +393,7 @@ impl Leader {
             if !rows.is_empty() {
                 self.append(local, Vec::new(), None, &rows);
             }
-            self.sweep_old_receipts(local, budget);
+            self.sweep_old_dedup_records(local, budget);
         }
     }
 
@@ -429,13 +429,13 @@ impl Leader {
         local: &mut Local<S, R>,
         effects: Vec<Effect>,
         proof_nonce: Option<u64>,
-        receipts: &[Effect],
+        dedup_records: &[Effect],
     ) -> u64 {
         let index = local.log(self.term.shard).last().index + 1;
         let position = Position { epoch: self.term.epoch, index };
-        let entry = Entry::after(self.checksums.last(), position, &effects, proof_nonce, receipts);
+        let entry = Entry::after(self.checksums.last(), position, &effects, proof_nonce, dedup_records);
         self.overlay.add(index, effects);
-        self.overlay.tokens.add(index, receipts);
+        self.overlay.tokens.add(index, dedup_records);
         self.log(local, entry);
         index
     }

@@ -22,12 +22,12 @@ use ebb_protocol::{BootId, EpochNumber, Lineage, MemberId, ShardId, Time};
 
 use crate::commits::Commits;
 use crate::copying::CopyRequest;
+use crate::dedup::Budget;
 use crate::expiry::MachineClock;
 use crate::lease::Lease;
 use crate::local::{Cookie, Local, Output, Term};
 use crate::message::{Ask, Body, Message};
 use crate::neighbours::Neighbours;
-use crate::receipts::Budget;
 use crate::requests::{Deferred, Request};
 use crate::routing::Routing;
 use crate::salvage::Salvage;
@@ -494,10 +494,10 @@ impl<S: Store, O: Operation> Node<S, O> {
     }
 
     /// Drops some old tokens, and replies that silent gateways have left, and logs the time. Due with each heartbeat. Returns whether to flush.
-    pub fn sweep_receipts(&mut self, has_time: impl Fn() -> bool) -> bool {
+    pub fn sweep_dedup_records(&mut self, has_time: impl Fn() -> bool) -> bool {
         let (mut budget, mut swept) = (Budget::new(&has_time), Vec::new());
         for (id, shard) in &mut self.shards.all {
-            swept.extend(shard.sweep_receipts(&mut self.local, &mut budget).then_some(*id));
+            swept.extend(shard.sweep_dedup_records(&mut self.local, &mut budget).then_some(*id));
             self.local.await_reads(*id);
         }
         self.rows_to_sweep = budget.rows;

@@ -10,7 +10,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::key_map::KeyMap;
 use ebb_protocol::log::Effect;
 use ebb_protocol::map::Epoch;
-use ebb_protocol::operation::{self, Fenced, Keys, Recall, Receipt, Serials, Stamp, TOO_FEW_ZONES, Turn};
+use ebb_protocol::operation::{self, DedupRecord, Fenced, Keys, Recall, Serials, Stamp, TOO_FEW_ZONES, Turn};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{KeyPage, ReadError, Store};
 use ebb_protocol::token::Token;
@@ -18,11 +18,11 @@ use ebb_protocol::value::{Header, Metadata, Part, Span, Value};
 use ebb_protocol::{ShardId, Time};
 
 use self::fences::Fences;
+use crate::dedup::DedupRecords;
 use crate::expiry::{self, RequestTime, ShardClock};
 use crate::local::Local;
 use crate::message::BATCH_BYTES;
-use crate::old_receipts::OldReceipts;
-use crate::receipts::Receipts;
+use crate::old_dedup::OldDedupRecords;
 use crate::timing;
 use crate::tokens::Tokens;
 use crate::uncommitted::Uncommitted;
@@ -32,14 +32,14 @@ const NO_CLOCKS: &str = "the shard's primary can't read the clocks of its other 
 #[derive(Default)]
 pub(crate) struct Overlay {
     keys: Uncommitted,
-    pub receipts: Receipts,
+    pub dedup_records: DedupRecords,
     pub tokens: Tokens,
-    pub old_receipts: OldReceipts,
+    pub old_dedup: OldDedupRecords,
     pub clock: ShardClock,
     /// How many versions of watched keys the member had given out before this primary's first.
     stale_versions: Option<u64>,
     fences: Fences,
-    /// The index of each uncommitted entry with a receipt, and when it was made.
+    /// The index of each uncommitted entry with a deduplication record, and when it was made.
     made: VecDeque<(u64, Time)>,
 }
 
@@ -52,8 +52,8 @@ impl Overlay {
         while next <= store.state(shard).log.last().index {
             for entry in store.entries(shard, next, BATCH_BYTES)? {
                 overlay.add(next, entry.effects().collect());
-                overlay.receipts.inherit(entry.receipts());
-                let hidden = Vec::from_iter(entry.receipts());
+                overlay.dedup_records.inherit(entry.dedup_records());
+                let hidden = Vec::from_iter(entry.dedup_records());
                 overlay.tokens.add(next, &hidden);
                 overlay.clock.inherit(next, &hidden);
                 next += 1;
@@ -86,7 +86,7 @@ pub(crate) struct View<'a, S, R> {
     local: &'a mut Local<S, R>,
     overlay: &'a mut Overlay,
     writes: KeyMap<Option<Value>>,
-    receipts: Vec<Effect>,
+    dedup_records: Vec<Effect>,
     token_rows: BTreeMap<Bytes, Effect>,
     observed: u64,
     /// Its reply may hold a copy of each, wherever they came from.
@@ -119,7 +119,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
             local,
             overlay,
             writes: KeyMap::default(),
-            receipts: Vec::new(),
+            dedup_records: Vec::new(),
             token_rows: BTreeMap::new(),
             observed: 0,
             bytes_read: 0,
@@ -135,17 +135,17 @@ impl<'a, S: Store, R> View<'a, S, R> {
         }
     }
 
-    /// The operation's effects and receipts, the last uncommitted entry that it saw (0 for none), and a record of the clock
-    /// if one must be logged with it.
+    /// The operation's effects and dedup records, the last uncommitted entry that it saw (0 for none), and a record of
+    /// the clock if one must be logged with it.
     pub fn finish(mut self) -> (Vec<Effect>, Vec<Effect>, u64, Option<Effect>) {
         self.local.value_bytes_read += self.bytes_read;
         self.writes.keys().for_each(|key| self.local.watches.note_write(key));
         let effects = self.writes.into_pairs().map(|(key, value)| Effect { key, value }).collect();
-        self.receipts.extend(self.token_rows.into_values());
+        self.dedup_records.extend(self.token_rows.into_values());
         let record = self.instant.filter(|_| self.needs_record);
         let record =
             record.map(|it| self.overlay.clock.record(self.local, (self.shard, &self.epoch.replicas), it));
-        (effects, self.receipts, self.observed, record)
+        (effects, self.dedup_records, self.observed, record)
     }
 
     /// The operation is to run again, once it has what it lacks.
@@ -221,21 +221,27 @@ impl<'a, S: Store, R> View<'a, S, R> {
     }
 }
 
-impl<S: Store, R> operation::Receipts for View<'_, S, R> {
+impl<S: Store, R> operation::DedupRecords for View<'_, S, R> {
     fn recall(&mut self, stamp: &Stamp) -> Result<Recall, ReadError> {
         // What it learns may rest on any entry so far, and so must not be told until they are all committed.
         self.observed = self.last_index();
-        let recall = self.overlay.receipts.recall(&mut self.local.store, self.shard, stamp)?;
-        if let Recall::Ran(Receipt::Reply(reply)) = &recall {
+        let recall = self.overlay.dedup_records.recall(&mut self.local.store, self.shard, stamp)?;
+        if let Recall::Ran(DedupRecord::Reply(reply)) = &recall {
             self.bytes_read += reply.len();
         }
         Ok(recall)
     }
 
-    fn keep(&mut self, stamp: &Stamp, turn: Turn, receipt: Option<&Receipt>) -> Result<(), ReadError> {
+    fn keep(
+        &mut self,
+        stamp: &Stamp,
+        turn: Turn,
+        dedup_record: Option<&DedupRecord>,
+    ) -> Result<(), ReadError> {
         let entry = (self.shard, self.last_index() + 1);
         let Local { store, features, .. } = &mut *self.local;
-        self.receipts = self.overlay.receipts.keep(store, entry, (*stamp, turn), receipt, features)?;
+        self.dedup_records =
+            self.overlay.dedup_records.keep(store, entry, (*stamp, turn), dedup_record, features)?;
         self.overlay.made.push_back((entry.1, self.local.now));
         Ok(())
     }
@@ -357,7 +363,7 @@ impl<S: Store, R> Keys for View<'_, S, R> {
 mod tests {
     use ebb_protocol::expiry::ClockRecord;
     use ebb_protocol::log::{Entry, Position};
-    use ebb_protocol::operation::{Receipts as _, Session};
+    use ebb_protocol::operation::{DedupRecords as _, Session};
     use ebb_protocol::{BootId, DiskId, MemberId};
     use ebb_storage::{MemoryDisk, MemoryStore};
 
@@ -402,17 +408,17 @@ mod tests {
             let turn = Turn { number, oldest_open: number, ..Turn::default() };
             let stamp =
                 Stamp { slot: 0, session: Session { generation: 1, id: 1 }, after: 0, turn: Some(turn) };
-            let receipt = Receipt::Reply(reply.into());
+            let dedup_record = DedupRecord::Reply(reply.into());
             let mut view = View::new(ShardId(0), &epoch, &mut local, &mut overlay);
             view.needs_record = true;
-            view.keep(&stamp, turn, Some(&receipt)).unwrap();
+            view.keep(&stamp, turn, Some(&dedup_record)).unwrap();
             let rows = [view.finish().1, vec![ClockRecord::default().row()]].concat();
-            let entry = Entry::with_receipts(Position { epoch: 1, index: number }, &[], None, &rows);
+            let entry = Entry::with_dedup_records(Position { epoch: 1, index: number }, &[], None, &rows);
             local.store.append(ShardId(0), &[entry]);
             for committed in [number - 1, number] {
                 local.store.commit(ShardId(0), committed);
                 let recall = View::new(ShardId(0), &epoch, &mut local, &mut overlay).recall(&stamp);
-                assert_eq!(recall, Ok(Recall::Ran(receipt.clone())));
+                assert_eq!(recall, Ok(Recall::Ran(dedup_record.clone())));
             }
         }
     }

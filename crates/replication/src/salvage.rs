@@ -7,8 +7,9 @@
 //! position that no other log has. Every other holder then needs a copy, and sets its own aside. The coordinators give
 //! the shard no stand-ins meanwhile, so it takes no writes until two of those copies are in.
 //!
-//! Receipts may be among the rows that go. So an entry that shares a sync with the new tree starts the receipts of those
-//! slots again, and notes which slots may have lost tokens. It is committed at once, so that every copy has it.
+//! Deduplication records may be among the rows that go. So an entry that shares a sync with the new tree starts the
+//! dedup records of those slots again, and notes which slots may have lost tokens. It is committed at once, so that
+//! every copy has it.
 //!
 //! A member keeps the permission only in memory. If it is lost, or more is unreadable than was shown, the epoch opens with
 //! the holes as they are, and the person decides again.
@@ -28,10 +29,10 @@ use ebb_protocol::{MemberId, Time};
 
 use self::remains::Remains;
 use crate::candidate::Candidate;
+use crate::dedup;
 use crate::local::{Local, Term};
 use crate::mending::{Asking, LogLayers};
 use crate::message::BATCH_BYTES;
-use crate::receipts;
 use crate::tokens::Tokens;
 
 /// For the other holders' answers about one place. The shard serves nothing meanwhile.
@@ -85,7 +86,7 @@ impl Salvage {
     fn note_the_loss<S: Store, R>(&self, local: &mut Local<S, R>, Term { shard, epoch }: Term) {
         let tokens = Tokens::new(shard, local.routing.sharding(), local.now);
         let mut rows = tokens.rows_for_a_loss(&mut local.store, &self.permitted, local.now);
-        rows.extend(self.slots().into_iter().map(receipts::restart));
+        rows.extend(self.slots().into_iter().map(dedup::restart));
         let index = local.log(shard).last().index + 1;
         let entry =
             Entry::after(local.checksum(shard, index - 1), Position { epoch, index }, &[], None, &rows);

@@ -17,12 +17,12 @@ use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 use self::spare::RollCall;
 use crate::candidate::Candidate;
 use crate::copying::{CopyRequest, Copying};
+use crate::dedup::Budget;
 use crate::follower::{Follower, Taken};
 use crate::leader::Leader;
 use crate::local::{Durable, Local, Term};
 use crate::mending::{self, Helping, Mending};
 use crate::message::{Answer, Ask};
-use crate::receipts::Budget;
 use crate::requests::{Deferred, Request, Waiters, take_from};
 use crate::salvage::Salvage;
 use crate::sending::{self, Verdict};
@@ -524,9 +524,13 @@ impl<O: Operation> Shard<O> {
     }
 
     /// Returns whether it added an entry.
-    pub fn sweep_receipts<S: Store>(&mut self, local: &mut Local<S, O::Reply>, budget: &mut Budget) -> bool {
+    pub fn sweep_dedup_records<S: Store>(
+        &mut self,
+        local: &mut Local<S, O::Reply>,
+        budget: &mut Budget,
+    ) -> bool {
         let Role::Leader(leader) = &mut self.role else { return false };
-        leader.sweep_receipts(local, budget)
+        leader.sweep_dedup_records(local, budget)
     }
 
     pub fn copy_finished<S: Store>(

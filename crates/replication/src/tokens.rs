@@ -20,7 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ebb_protocol::backup::Row;
 use ebb_protocol::guard::Guard;
-use ebb_protocol::log::{Effect, receipt_rank};
+use ebb_protocol::log::{Effect, dedup_rank};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{first_rank, slot_of_rank};
 use ebb_protocol::store::{Ranks, ReadError, Store};
@@ -29,7 +29,7 @@ use ebb_protocol::{ShardId, Time};
 
 use self::clock::ServingClock;
 use self::rows::{Kept, Pass, Sweep};
-use crate::receipts::{BYTES_PER_READ, Budget};
+use crate::dedup::{BYTES_PER_READ, Budget};
 use crate::uncommitted::Uncommitted;
 
 /// Tokens that wait for the sweep then take an eighth more room, on average.
@@ -101,8 +101,7 @@ impl Tokens {
         let blocked = store.set_blocking(true);
         let sweep = self.load(store);
         store.set_blocking(blocked);
-        let has_its_sweep =
-            receipt_rank(&Sweep::key(self.slots.start)).is_some_and(|it| !is_lost(it..it + 1));
+        let has_its_sweep = dedup_rank(&Sweep::key(self.slots.start)).is_some_and(|it| !is_lost(it..it + 1));
         if has_its_sweep && sweep.as_ref().is_ok_and(|it| it.pass == Pass::Unneeded) {
             return Vec::new();
         }
@@ -120,7 +119,7 @@ impl Tokens {
         let key = token.key();
         let row = match self.pending.get(&key).filter(|_| Guard::UncommittedTokensCount.holds()) {
             Some((_, value)) => value.map(|value| value.bytes.clone()),
-            None => store.receipt(self.shard, &key)?,
+            None => store.dedup_record(self.shard, &key)?,
         };
         let Some(row) = row else { return Ok(None) };
         let kept = Kept::decode(&row).ok_or_else(|| self.malformed())?;
@@ -292,7 +291,7 @@ impl Tokens {
             return Ok(sweep);
         }
         let first_slot = self.slots.start;
-        let sweep = match store.receipt(self.shard, &Sweep::key(first_slot))? {
+        let sweep = match store.dedup_record(self.shard, &Sweep::key(first_slot))? {
             Some(row) => Sweep::decode(&row).ok_or_else(|| self.malformed())?,
             None => {
                 let pass = if self.was_split_off { Pass::Searching } else { Pass::Unneeded };

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ebb_protocol::format::Feature;
-use ebb_protocol::old_receipts::is_old_receipt;
+use ebb_protocol::old_dedup::is_old_dedup_record;
 use ebb_protocol::operation::Keys;
 use ebb_protocol::slots::{SLOTS, first_rank, hash_tag, rank_of, slot_of, slot_of_rank};
 use ebb_protocol::store::{KeyPage, ReadError};
@@ -103,7 +103,7 @@ impl Page {
         let next_rank = page.next_rank;
         let rows = page.into_rows().filter(|(_, header)| wanted.is_none_or(|it| it == header.value_type));
         let mut found = KeyPage { keys: rows.map(|(key, _)| key).collect(), next_rank, ..KeyPage::default() };
-        found.keys.retain(|key| !is_old_receipt(key) && first_rank(slot_of(key)) < self.shard_end);
+        found.keys.retain(|key| !is_old_dedup_record(key) && first_rank(slot_of(key)) < self.shard_end);
         if let Some(pattern) = &self.pattern {
             end_within_steps(&mut found, pattern);
             found.keys.retain(|key| glob::matches(pattern, key));

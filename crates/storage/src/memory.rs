@@ -14,7 +14,7 @@ use ebb_protocol::comparison::{Digest, Marker};
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::fragments::Fragments;
-use ebb_protocol::log::{Checksum, Entry, Position, receipt_rank};
+use ebb_protocol::log::{Checksum, Entry, Position, dedup_rank};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
@@ -504,9 +504,9 @@ impl Store for MemoryStore {
         self.value_at(shard, rank_of(key), key)
     }
 
-    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+    fn dedup_record(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         self.misses.check()?;
-        let Some(rank) = receipt_rank(key) else { return Ok(None) };
+        let Some(rank) = dedup_rank(key) else { return Ok(None) };
         Ok(self.value_at(shard, rank, key)?.map(|value| value.bytes))
     }
 

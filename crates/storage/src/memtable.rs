@@ -82,8 +82,8 @@ pub struct Memtable {
     pub deletions: u64,
     /// Keys whose first write here deleted them, so that they must have had an older value.
     pub deleted_older: u64,
-    receipts: u64,
-    pub has_deleted_receipts: bool,
+    dedup_records: u64,
+    pub has_deleted_dedup_records: bool,
     pub deadlines: DeadlineCounts,
 }
 
@@ -100,19 +100,19 @@ impl Memtable {
             self.sum = self.sum.wrapping_add(row.term());
             self.bytes += row.bytes();
             self.deadlines.add(&row);
-            self.has_deleted_receipts |= row.value.is_none() && row.is_receipt();
-            self.deletions += u64::from(row.value.is_none() && !row.is_receipt());
+            self.has_deleted_dedup_records |= row.value.is_none() && row.is_dedup_record();
+            self.deletions += u64::from(row.value.is_none() && !row.is_dedup_record());
             if let Some(place) = self.find(row.rank, &row.key) {
                 let old = std::mem::replace(&mut self.rows[place], row);
                 self.sum = self.sum.wrapping_sub(old.term());
                 self.bytes -= old.bytes();
                 self.deadlines.remove(&old);
-                self.deletions -= u64::from(old.value.is_none() && !old.is_receipt());
+                self.deletions -= u64::from(old.value.is_none() && !old.is_dedup_record());
             } else {
                 let place = Place { tag: row.rank as u32, row: self.rows.len() as u32 };
                 self.places.insert_unique(Place::hash(place.tag), place, |place| Place::hash(place.tag));
-                self.receipts += u64::from(row.is_receipt());
-                self.deleted_older += u64::from(row.value.is_none() && !row.is_receipt());
+                self.dedup_records += u64::from(row.is_dedup_record());
+                self.deleted_older += u64::from(row.value.is_none() && !row.is_dedup_record());
                 self.rows.push(row);
             }
         }
@@ -195,11 +195,11 @@ impl Memtable {
     }
 
     pub fn live_keys(&self) -> u64 {
-        self.rows.len() as u64 - self.deletions - self.receipts
+        self.rows.len() as u64 - self.deletions - self.dedup_records
     }
 }
 
-/// So that a stretch of deleted keys or receipts can't make one call slow.
+/// So that a stretch of deleted keys or deduplication records can't make one call slow.
 const MAX_DELETIONS_IN_A_PAGE: usize = 10_000;
 /// Nor can large values, which are read with their keys.
 const MAX_BYTES_FOR_A_PAGE: u64 = 32 << 20;
@@ -224,7 +224,7 @@ pub fn page<E>(rows: impl Iterator<Item = Result<Row, E>>, end: u64, limit: usiz
         last_rank = Some(row.rank);
         bytes += row.bytes();
         match &row.value {
-            Some(value) if !row.is_receipt() => page.push(row.key, value.header),
+            Some(value) if !row.is_dedup_record() => page.push(row.key, value.header),
             _ => deletions += 1,
         }
     }

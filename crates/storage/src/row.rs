@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ebb_protocol::expiry::{ClockRecord, NO_RANK};
 use ebb_protocol::hashed;
-use ebb_protocol::log::{Entry, receipt_rank};
+use ebb_protocol::log::{Entry, dedup_rank};
 use ebb_protocol::value::Value;
 
 const CACHE_LINE_BYTES: usize = 64;
@@ -34,8 +34,8 @@ impl Row {
     }
 
     /// It is stored and copied like any row, but is no key of the users'.
-    pub fn is_receipt(&self) -> bool {
-        receipt_rank(&self.key) == Some(self.rank)
+    pub fn is_dedup_record(&self) -> bool {
+        dedup_rank(&self.key) == Some(self.rank)
     }
 
     pub fn deadline(&self) -> Option<u64> {

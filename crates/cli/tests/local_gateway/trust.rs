@@ -94,7 +94,7 @@ fn primary_of(ebb: &Ebb, key: &str) -> Member {
 }
 
 #[tokio::test]
-async fn members_enforce_a_tokens_rights_and_its_revocation_and_keep_its_receipts_apart() {
+async fn members_enforce_a_tokens_rights_and_its_revocation_and_keep_its_dedup_records_apart() {
     let ebb = Ebb::with_three_members(4);
     let (url, readers_url) = (ebb.endpoint("db"), ebb.ok("user add db reports --read-only"));
     let mut machines = [("one", "default"), ("other", "default"), ("reader", "reports")]

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ebb_protocol::MemberId;
-use ebb_protocol::operation::{MANY_RECEIPTS, Operation};
+use ebb_protocol::operation::{MANY_DEDUP_RECORDS, Operation};
 use serde::Serialize;
 
 use super::window::{WindowId, Windows};
@@ -108,7 +108,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
         // A write that waited for reads would take two commits, and so would every later reply on its connection.
         // But a numbered read logs its reply.
         let is_cheap = |reads: &VecDeque<RequestId>| {
-            reads.len() <= MANY_RECEIPTS
+            reads.len() <= MANY_DEDUP_RECORDS
                 && !stream.is_behind
                 && reads.iter().all(|id| self.requests[id].is_under_way)
                 && self.clients.get(&client).is_some_and(|it| !it.credit.has_had_large_reply)

@@ -5,8 +5,8 @@
 //! [`Forwarder::flush`] after each batch and at the time that the last flush returned.
 //!
 //! **Once.** A gateway process is a session, which numbers its writes on each slot (`stream.rs`). The shard stores a
-//! receipt in the write's own log entry, and answers any other copy from that. So a request is simply sent again
-//! after whatever goes wrong, to whichever member leads by then.
+//! deduplication record in the write's own log entry, and answers any other copy from that. So a request is simply sent
+//! again after whatever goes wrong, to whichever member leads by then.
 //!
 //! **In order.** A write names the open write before it, and the shard refuses it until that one has run.
 //! `lane.rs` fits reads in between, and `redirects.rs` keeps the order across `MOVED`.
@@ -74,7 +74,7 @@ pub const LONGEST_LIFETIME: Duration = Duration::from_millis(3500);
 const SWEEP: Duration = Duration::from_millis(100);
 /// By then the map has told of a primary that has handed over, unless the hand-over failed.
 const MAP_LAG: Duration = Duration::from_secs(1);
-/// How long bulky receipts may stay, in case later writes replace them anyway.
+/// How long bulky dedup records may stay, in case later writes replace them anyway.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
 /// A client at rest keeps room for this many.
 const KEPT_REQUESTS: usize = 1024;
@@ -187,7 +187,7 @@ struct Finished<O> {
 }
 
 struct Request<O> {
-    /// `None` for the gateway's own request to drop receipts.
+    /// `None` for the gateway's own request to drop dedup records.
     work: Option<Work<O>>,
     slot: u16,
     arrived: Time,
@@ -342,7 +342,7 @@ pub struct Forwarder<O> {
     fresh: Vec<RequestId>,
     replies: Vec<Finished<O>>,
     retries: BTreeSet<(Time, u16)>,
-    /// Slots with bulky receipts, and when to have them dropped.
+    /// Slots with bulky dedup records, and when to have them dropped.
     releases: BTreeMap<u16, Time>,
     sweep_at: Option<Time>,
     closes_at: Option<Time>,
@@ -355,7 +355,7 @@ pub struct Forwarder<O> {
 
 impl<O: Operation + Serialize> Forwarder<O> {
     /// The session's id must be random. Its generation should be the time of day in seconds, by which a shard tells
-    /// whose receipts are no longer in use. A wrong one never makes a request run twice.
+    /// whose dedup records are no longer in use. A wrong one never makes a request run twice.
     pub fn new(session: Session) -> Self {
         Self {
             session,
@@ -572,7 +572,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             if is_preview || request.work.as_ref().is_none_or(|work| !work.operation.may_write()) {
                 return self.reply_room.try_reserve(bytes);
             }
-            // The write has run, and its receipt is this whole reply.
+            // The write has run, and its dedup record is this whole reply.
             let _earlier = (request.preview.take(), request.reserved.take());
             Some(self.reply_room.reserve(bytes))
         });
@@ -951,7 +951,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
         true
     }
 
-    /// Ends the requests that are past their deadlines, and has bulky receipts dropped.
+    /// Ends the requests that are past their deadlines, and has bulky dedup records dropped.
     fn sweep(&mut self) {
         let now = self.now;
         let parking = self.clients.iter().filter(|(_, client)| !client.credit.parked.is_empty());
@@ -976,7 +976,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             if stream.is_empty() {
                 self.last_request += 1;
                 let stage = Stage::Numbered(stream.add_numbered(self.last_request));
-                stream.has_bulky_receipts = false;
+                stream.has_bulky_dedup_records = false;
                 self.requests
                     .insert(self.last_request, Box::new(Request { stage, ..Request::new(None, slot, now) }));
                 self.fresh.push(self.last_request);
@@ -1016,10 +1016,10 @@ impl<O: Operation + Serialize> Forwarder<O> {
             if reply == Reply::Uncertain && request.copies_in_doubt > 0 {
                 stream.stray = stream.stray.max(request.number());
             }
-            // A release stops a stray write, and drops whatever receipt it has left.
+            // A release stops a stray write, and drops whatever dedup record it has left.
             let is_failed_release = request.work.is_none() && !matches!(reply, Reply::Done(_));
-            stream.has_bulky_receipts |= is_failed_release || stream.stray.is_some();
-            if stream.has_bulky_receipts && stream.is_empty() {
+            stream.has_bulky_dedup_records |= is_failed_release || stream.stray.is_some();
+            if stream.has_bulky_dedup_records && stream.is_empty() {
                 self.releases.insert(slot, self.now + RELEASE_DELAY);
             }
         }

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use ebb_protocol::operation::{MANY_RECEIPTS, Session, Stamp, TOO_FEW_ZONES, Turn};
+use ebb_protocol::operation::{MANY_DEDUP_RECORDS, Session, Stamp, TOO_FEW_ZONES, Turn};
 use ebb_protocol::{MemberId, Time};
 
 use super::RequestId;
 use super::link::next_try;
 
-/// A shard keeps a receipt until its place is needed again. Past this size, or if they are many, it is told to drop them.
+/// A shard keeps a deduplication record until its place is needed again. Past this size, or if they are many, it is
+/// told to drop them.
 const LARGE_REPLY_BYTES: usize = 1 << 10;
 /// After this many tries in a row, only the first write and the first read are sent, until one gets through.
 const TRIES_OF_ALL: u32 = 3;
@@ -75,7 +76,7 @@ pub(super) struct Stream {
     pub trouble: Option<String>,
     /// The last write that was given up in doubt, until a later one has run. Until then it may still do so.
     pub stray: Option<u64>,
-    pub has_bulky_receipts: bool,
+    pub has_bulky_dedup_records: bool,
 }
 
 impl Stream {
@@ -94,7 +95,7 @@ impl Stream {
     pub fn add_numbered(&mut self, id: RequestId) -> u64 {
         self.last_number += 1;
         self.numbered.push_back((self.last_number, id));
-        self.has_bulky_receipts |= self.numbered.len() > MANY_RECEIPTS;
+        self.has_bulky_dedup_records |= self.numbered.len() > MANY_DEDUP_RECORDS;
         self.last_number
     }
 
@@ -114,9 +115,9 @@ impl Stream {
 
     pub fn note_kept_reply(&mut self, number: u64, bytes: usize) {
         self.stray.take_if(|stray| *stray < number);
-        self.has_bulky_receipts |= bytes > LARGE_REPLY_BYTES;
+        self.has_bulky_dedup_records |= bytes > LARGE_REPLY_BYTES;
         self.failures = 0;
-        // A shard that lacks zones still answers from its receipts.
+        // A shard that lacks zones still answers from its dedup records.
         self.trouble.take_if(|trouble| trouble != TOO_FEW_ZONES);
     }
 

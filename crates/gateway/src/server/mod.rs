@@ -204,7 +204,7 @@ impl Gateway {
     }
 
     /// For a machine whose clock nobody vouches for. Sessions are ranked by the time of day, and one that is far ahead
-    /// would take live ones' receipts. Call it before [`Self::serve`].
+    /// would take live ones' deduplication records. Call it before [`Self::serve`].
     pub fn set_time_of_day(&mut self, since_1970: Duration) {
         self.clock_error = ebb_tls::now().wrapping_sub(since_1970.as_secs()).cast_signed();
     }

@@ -346,7 +346,7 @@ fn a_generation_that_a_slot_finds_too_high_is_lowered_there_alone() {
 }
 
 #[test]
-fn the_receipt_of_a_large_reply_is_dropped_soon() {
+fn the_dedup_record_of_a_large_reply_is_dropped_soon() {
     let mut gateway = Gateway::new();
     gateway.submit(1, [Op::Set(7, 1)], &[]);
     gateway.answer(Verdict::Done(vec![0; 1 << 20].into()));

@@ -34,7 +34,8 @@ pub type Batches = mpsc::Receiver<Result<(usize, Batch)>>;
 type Sink = mpsc::Sender<Result<(usize, Batch)>>;
 
 pub fn own_row(slots: &Slots, (rank, effect): (u64, Effect)) -> Option<(u16, Row)> {
-    Row::of(rank, effect).filter(|(slot, row)| slots.contains(slot) && !ebb_resp::is_old_receipt(&row.key))
+    Row::of(rank, effect)
+        .filter(|(slot, row)| slots.contains(slot) && !ebb_resp::is_old_dedup_record(&row.key))
 }
 
 pub async fn logs(member: &Member, to: &str, step: u64, logs: Vec<Shipment>) -> Result<Vec<Shipped>> {

@@ -1,9 +1,10 @@
 //! A gateway's request as a shard runs it: once, in its lifetime, and after the request that it must follow.
 //!
-//! A full shard must not store a value that `GETDEL` takes out a second time, as a receipt. So there a request with a
-//! long reply takes two steps. The first changes nothing and gives the gateway the reply, as a *preview*. The second
-//! takes effect if the reply is still the same, and its receipt has only a digest. Any shard tries that once with a huge
-//! reply, or one for which the gateway may have no room, but stores one that has changed meanwhile, which may never stop changing.
+//! A full shard must not store a value that `GETDEL` takes out a second time, as a deduplication record. So there a
+//! request with a long reply takes two steps. The first changes nothing and gives the gateway the reply, as a
+//! *preview*. The second takes effect if the reply is still the same, and its dedup record has only a digest. Any shard
+//! tries that once with a huge reply, or one for which the gateway may have no room, but stores one that has changed
+//! meanwhile, which may never stop changing.
 
 use std::cell::Cell;
 
@@ -11,7 +12,7 @@ use bytes::{Bytes, BytesMut};
 use ebb_gateway::wire::Verdict;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::{
-    Fenced, Keys, Operation, Outcome, Recall, Receipt, Receipts, SMALL_REPLY_BYTES, Stamp,
+    DedupRecord, DedupRecords, Fenced, Keys, Operation, Outcome, Recall, SMALL_REPLY_BYTES, Stamp,
 };
 use ebb_protocol::store::ReadError;
 use ebb_resp::Reply;
@@ -129,14 +130,14 @@ pub struct Forwarded<C> {
 
 /// Of one run.
 struct Run {
-    receipt: Receipt,
+    dedup_record: DedupRecord,
     /// That of a preview, unless it is that of the reply's bytes.
     digest: Option<u64>,
 }
 
-impl From<Receipt> for Run {
-    fn from(receipt: Receipt) -> Self {
-        Self { receipt, digest: None }
+impl From<DedupRecord> for Run {
+    fn from(dedup_record: DedupRecord) -> Self {
+        Self { dedup_record, digest: None }
     }
 }
 
@@ -152,33 +153,33 @@ impl<C: Command> Operation for Forwarded<C> {
     }
 
     fn run(&self, keys: &mut dyn Keys) -> Result<Verdict, ReadError> {
-        Ok(self.outcome(keys)?.map_or(Verdict::Done(Bytes::new()), |run| verdict(run.receipt)))
+        Ok(self.outcome(keys)?.map_or(Verdict::Done(Bytes::new()), |run| verdict(run.dedup_record)))
     }
 
     fn is_refusal(verdict: &Verdict) -> bool {
         matches!(verdict, Verdict::Early | Verdict::Late)
     }
 
-    fn run_once(&self, shard: &mut dyn Receipts) -> Result<Verdict, ReadError> {
+    fn run_once(&self, shard: &mut dyn DedupRecords) -> Result<Verdict, ReadError> {
         self.settle_once(shard, |keys| self.outcome(keys))
     }
 
-    fn give_up(&self, shard: &mut dyn Receipts) -> Option<Verdict> {
+    fn give_up(&self, shard: &mut dyn DedupRecords) -> Option<Verdict> {
         let error = self.command.as_ref()?.damage_error()?;
-        self.settle_once(shard, |_| Ok(Some(Receipt::Reply(error).into()))).ok()
+        self.settle_once(shard, |_| Ok(Some(DedupRecord::Reply(error).into()))).ok()
     }
 }
 
 impl<C: Command> Forwarded<C> {
     fn settle_once(
         &self,
-        shard: &mut dyn Receipts,
+        shard: &mut dyn DedupRecords,
         outcome: impl FnOnce(&mut dyn Keys) -> Result<Option<Run>, ReadError>,
     ) -> Result<Verdict, ReadError> {
         let Stamp { after, turn, .. } = self.stamp;
         match if after == 0 && turn.is_none() { Recall::Due } else { shard.recall(&self.stamp)? } {
             Recall::Due => {}
-            Recall::Ran(receipt) => return Ok(verdict(receipt)),
+            Recall::Ran(dedup_record) => return Ok(verdict(dedup_record)),
             Recall::Early => return Ok(Verdict::Early),
             Recall::Unknown => return Ok(Verdict::Uncertain),
             Recall::Forgotten { newest } => return Ok(Verdict::Forgotten { newest }),
@@ -194,32 +195,32 @@ impl<C: Command> Forwarded<C> {
         {
             return Ok(if fenced == Fenced::Waits { Verdict::Early } else { Verdict::Late });
         }
-        let (mut receipt, digest) = outcome(shard)?.map(|run| (run.receipt, run.digest)).unzip();
-        if receipt == Some(Receipt::NoRoom) && !may_have_run(&self.stamp, self.command.as_ref()) {
+        let (mut dedup_record, digest) = outcome(shard)?.map(|run| (run.dedup_record, run.digest)).unzip();
+        if dedup_record == Some(DedupRecord::NoRoom) && !may_have_run(&self.stamp, self.command.as_ref()) {
             return Ok(Verdict::NoRoom);
         }
         if let Some(turn) = turn {
-            if let Some(whole @ Receipt::Reply(reply)) = &receipt
+            if let Some(whole @ DedupRecord::Reply(reply)) = &dedup_record
                 && (self.is_shard_full && whole.is_bulky()
                     || reply.len() > if turn.wants_preview { SMALL_REPLY_BYTES } else { HUGE_REPLY_BYTES })
             {
                 let digest = digest.flatten().unwrap_or_else(|| xxh3_64(reply));
                 if turn.previewed == Some(digest) {
-                    receipt = Some(Receipt::AsPreviewed(digest));
+                    dedup_record = Some(DedupRecord::AsPreviewed(digest));
                 } else if self.is_shard_full || turn.previewed.is_none() {
                     shard.discard();
                     return Ok(Verdict::Preview { reply: reply.clone(), digest });
                 }
             }
-            shard.keep(&self.stamp, turn, receipt.as_ref())?;
+            shard.keep(&self.stamp, turn, dedup_record.as_ref())?;
         }
-        Ok(receipt.map_or(Verdict::Done(Bytes::new()), verdict))
+        Ok(dedup_record.map_or(Verdict::Done(Bytes::new()), verdict))
     }
 
     fn outcome(&self, keys: &mut dyn Keys) -> Result<Option<Run>, ReadError> {
         Ok(match &self.command {
             None => None,
-            Some(command) if self.lacks_room && command.needs_room(keys)? => Some(Receipt::NoRoom.into()),
+            Some(command) if self.lacks_room && command.needs_room(keys)? => Some(DedupRecord::NoRoom.into()),
             Some(command) => {
                 let reply = command.run(keys)?;
                 if C::reply_bytes(&reply) > self.reply_room {
@@ -228,23 +229,23 @@ impl<C: Command> Forwarded<C> {
                 }
                 let timeless = if self.is_shard_full { C::timeless(&reply) } else { None };
                 let digest = timeless.map(|timeless| xxh3_64(&command.encode(timeless)));
-                Some(Run { receipt: Receipt::Reply(command.encode(reply)), digest })
+                Some(Run { dedup_record: DedupRecord::Reply(command.encode(reply)), digest })
             }
         })
     }
 }
 
 /// Another copy may have run before the shard was full, or may yet. Only then is a refusal for want of room put in a
-/// receipt, since a full disk shouldn't have to log each one.
+/// dedup record, since a full disk shouldn't have to log each one.
 pub(super) fn may_have_run<C: Command>(stamp: &Stamp, command: Option<&C>) -> bool {
     stamp.turn.is_some_and(|turn| turn.is_repeat) || command.is_some_and(C::has_token)
 }
 
-fn verdict(receipt: Receipt) -> Verdict {
-    match receipt {
-        Receipt::Reply(reply) => Verdict::Done(reply),
-        Receipt::AsPreviewed(digest) => Verdict::AsPreviewed(digest),
-        Receipt::NoRoom => Verdict::NoRoom,
+fn verdict(dedup_record: DedupRecord) -> Verdict {
+    match dedup_record {
+        DedupRecord::Reply(reply) => Verdict::Done(reply),
+        DedupRecord::AsPreviewed(digest) => Verdict::AsPreviewed(digest),
+        DedupRecord::NoRoom => Verdict::NoRoom,
     }
 }
 
@@ -265,7 +266,7 @@ mod tests {
     struct Shard {
         value: Option<Bytes>,
         is_deleted: bool,
-        kept: Option<Receipt>,
+        kept: Option<DedupRecord>,
     }
 
     impl Keys for Shard {
@@ -298,13 +299,13 @@ mod tests {
         }
     }
 
-    impl Receipts for Shard {
+    impl DedupRecords for Shard {
         fn recall(&mut self, _: &Stamp) -> Result<Recall, ReadError> {
             Ok(Recall::Due)
         }
 
-        fn keep(&mut self, _: &Stamp, _: Turn, receipt: Option<&Receipt>) -> Result<(), ReadError> {
-            self.kept = receipt.cloned();
+        fn keep(&mut self, _: &Stamp, _: Turn, dedup_record: Option<&DedupRecord>) -> Result<(), ReadError> {
+            self.kept = dedup_record.cloned();
             Ok(())
         }
 
@@ -387,11 +388,11 @@ mod tests {
         }
         let verdict = on_a_full_shard(previewed).run_once(&mut shard).unwrap();
         assert_eq!(Some(verdict), previewed.map(Verdict::AsPreviewed));
-        assert!(shard.is_deleted && shard.kept == previewed.map(Receipt::AsPreviewed));
+        assert!(shard.is_deleted && shard.kept == previewed.map(DedupRecord::AsPreviewed));
     }
 
     #[test]
-    fn a_request_whose_reply_has_no_room_leaves_no_receipt() {
+    fn a_request_whose_reply_has_no_room_leaves_no_dedup_record() {
         let mut shard = Shard { value: Some(vec![1; 1000].into()), ..Shard::default() };
         let request = Forwarded { is_shard_full: false, reply_room: 999, ..on_a_full_shard(None) };
         assert_eq!(request.run_once(&mut shard), Err(ReadError::Pending));

@@ -16,7 +16,7 @@ use super::{Command, Core, LinkId, MemberStore};
 const NO_PERMISSION: &[u8] = b"-NOPERM no user of this gateway's token may write\r\n";
 /// How far a generation may be ahead of the time of day. A slot takes only a seat that is much further behind for unused.
 const MOST_SECONDS_AHEAD: u64 = RENEWAL_SECONDS;
-/// Both are far above any gateway's, and within what a receipt's row can hold.
+/// Both are far above any gateway's, and within what a deduplication record's row can hold.
 const HIGHEST_NUMBER: u64 = 1 << 60;
 const MOST_OPEN: u64 = 1 << 22;
 
@@ -70,7 +70,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
             lifetime.expires = lifetime.expires.saturating_sub(ahead);
             serials.arrived = serials.arrived.min(self.admission.clock.last_serial());
         }
-        // Any numbered request leaves a receipt.
+        // Any numbered request leaves a dedup record.
         if rights == Rights::Read && (stamp.turn.is_some() || operation.as_ref().is_some_and(C::may_write)) {
             let verdict = match stamp.turn {
                 Some(Turn { is_repeat: true, .. }) => Verdict::Uncertain,

@@ -15,7 +15,7 @@ use super::Leader;
 use crate::local::Local;
 
 const VERSION: u8 = 1;
-/// Follows the slot in the row's key. No key of a receipt has this byte there.
+/// Follows the slot in the row's key. No key of a deduplication record has this byte there.
 const RESTORED: u8 = 0xfc;
 /// About how much may be uncommitted, going by the size of the next entry.
 const WINDOW_BYTES: usize = 2 << 20;
@@ -30,7 +30,7 @@ impl Leader {
     pub fn restored<S: Store, R>(&self, local: &mut Local<S, R>) -> Option<Restored> {
         let shard = self.term.shard;
         let blocked = local.store.set_blocking(true);
-        let row = local.store.receipt(shard, &key(*local.routing.sharding().slots(shard).start()));
+        let row = local.store.dedup_record(shard, &key(*local.routing.sharding().slots(shard).start()));
         local.store.set_blocking(blocked);
         let (version, restored) =
             row.ok()?.map_or(Some((VERSION, Restored::Nothing)), |row| postcard::from_bytes(&row).ok())?;

@@ -4,7 +4,7 @@
 //! arrived, and one after which its gateway still wanted it. A copy runs only if it was wanted after every write of
 //! other gateways that has run on its slot had arrived. None of those can then have been sent after it was given up.
 //! Otherwise it is refused, and a gateway that still waits sends it again. Writes of one gateway have their numbers.
-//! Any numbered request counts as a write here, since it leaves a receipt.
+//! Any numbered request counts as a write here, since it leaves a deduplication record.
 //!
 //! On a busy slot a distant gateway would always be too late. So the refusal leaves a *claim*, and writes that arrive
 //! after it wait for the next copy. Only the end of a claim that nobody takes up needs a clock, and no answer rests on it.

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use ebb_protocol::MemberId;
-use ebb_protocol::log::receipt_rank;
+use ebb_protocol::log::dedup_rank;
 use ebb_protocol::store::{Layer, Place, RowPage};
 use ebb_protocol::token::Token;
 use ebb_protocol::value::Value;
@@ -65,12 +65,12 @@ impl Remains {
         let (doubtful, certain) = layers.split_at(layers.partition_point(|(_, it)| is_doubtful(it)));
 
         let mut rows = if floor == 0 { self.agreed_rows(&current) } else { BTreeMap::new() };
-        let is_hidden = |(rank, key): &Place| receipt_rank(key) == Some(*rank);
+        let is_hidden = |(rank, key): &Place| dedup_rank(key) == Some(*rank);
         let is_inside = |place: &Place| next.as_ref().is_none_or(|next| place < next);
         stack(&mut rows, doubtful);
         rows.retain(|place, _| is_inside(place) && (is_hidden(place) || !is_absent(&place.1)));
         stack(&mut rows, certain);
-        // The slot's receipts start again. A token is true at any age.
+        // The slot's deduplication records start again. A token is true at any age.
         rows.retain(|place, _| !is_hidden(place) || Token::from_key(&place.1).is_some());
         rows.extend(current.values().flat_map(|page| page.rows.iter().cloned()));
         rows.retain(|place, _| is_inside(place));

@@ -8,7 +8,7 @@ use ebb_protocol::token::Token;
 use serde::{Deserialize, Serialize};
 
 const VERSION: u8 = 1;
-/// Follows the slot in the key of a sweep's row. No key of a receipt has this byte there.
+/// Follows the slot in the key of a sweep's row. No key of a deduplication record has this byte there.
 const SWEEP: u8 = 0xfe;
 
 /// One for each shard, in its first slot.

@@ -173,21 +173,21 @@ fn a_recovery_waits_for_a_holder_that_goes_down_after_it_was_permitted() {
 }
 
 /// Request 1 has run.
-fn with_receipts_given_up() -> Cluster {
-    let (mut cluster, receipts) = (Cluster::new(), first_rank(0)..first_rank(1));
+fn with_dedup_records_given_up() -> Cluster {
+    let (mut cluster, dedup_records) = (Cluster::new(), first_rank(0)..first_rank(1));
     assert_eq!(cluster.ask(1, IncrementOnce { number: 1, is_repeat: false }), Some(Done(1)));
     cluster.wait_seconds(1);
     for member in 1..=3 {
-        cluster.store(member).damage_ranks(SHARD, receipts.clone());
+        cluster.store(member).damage_ranks(SHARD, dedup_records.clone());
         cluster.store(member).scrub();
     }
-    cluster.salvage(&[1, 4, 5], Ranks::from_iter(Some(receipts)));
+    cluster.salvage(&[1, 4, 5], Ranks::from_iter(Some(dedup_records)));
     cluster
 }
 
 #[test]
-fn a_request_whose_receipt_is_given_up_does_not_run_again() {
-    let mut cluster = with_receipts_given_up();
+fn a_request_whose_dedup_record_is_given_up_does_not_run_again() {
+    let mut cluster = with_dedup_records_given_up();
     assert_eq!(cluster.ask(1, IncrementOnce { number: 1, is_repeat: true }), Some(Done(0)));
     assert_eq!(cluster.ask(1, IncrementOnce { number: 2, is_repeat: false }), Some(Done(2)));
 }

@@ -1,7 +1,7 @@
 //! Reads the arguments of the commands on keys.
 
 use bytes::Bytes;
-use ebb_protocol::old_receipts::is_old_receipt;
+use ebb_protocol::old_dedup::is_old_dedup_record;
 
 use super::expiry::{Expiry, OnlyIf, Unit, When};
 use super::{Command, Condition};
@@ -40,7 +40,7 @@ impl Command {
     pub fn parse(kind: Data, arguments: Vec<Bytes>) -> Result<Self, Reply> {
         match parse(kind, arguments) {
             // No scan, export or backup would have it.
-            Ok(command) if command.may_add_data() && command.keys().any(|key| is_old_receipt(key)) => {
+            Ok(command) if command.may_add_data() && command.keys().any(|key| is_old_dedup_record(key)) => {
                 Err(Reply::error("ERR key is reserved: Ebb's first release kept its receipts there"))
             }
             Ok(command) => Ok(command),

@@ -79,20 +79,19 @@ fn a_scan_returns_each_matching_key_of_every_shard() {
 }
 
 #[test]
-fn a_scan_returns_every_key_once_and_hides_an_earlier_releases_receipts() {
+fn a_scan_returns_every_key_once_and_hides_an_earlier_releases_dedup_records() {
     let mut connection = Connection::logged_in();
     let keys = (0..1500).map(|number| format!("{{a}}{number}")).chain(["{b}".into(), "{c}".into()]);
     let keys = Vec::from_iter(BTreeSet::from_iter(keys));
     keys.iter().for_each(|key| drop(connection.say(&format!("SET {key} v"))));
-    let receipt = ebb_protocol::old_receipts::old_receipt_key(ebb_protocol::slots::slot_of(b"a"), 1);
-    connection.keys.insert(receipt.into(), bytes::Bytes::from("v").into());
+    let dedup_record = ebb_protocol::old_dedup::old_dedup_key(ebb_protocol::slots::slot_of(b"a"), 1);
+    connection.keys.insert(dedup_record.into(), bytes::Bytes::from("v").into());
     assert_eq!(scan(&mut connection, "COUNT 1"), keys);
 }
 
 #[test]
-fn a_key_that_would_be_hidden_as_an_old_receipt_is_never_written() {
-    let (mut connection, key) =
-        (Connection::logged_in(), &ebb_protocol::old_receipts::old_receipt_key(7, 1)[..]);
+fn a_key_that_would_be_hidden_as_an_old_dedup_record_is_never_written() {
+    let (mut connection, key) = (Connection::logged_in(), &ebb_protocol::old_dedup::old_dedup_key(7, 1)[..]);
     for name in ["SET", "SETNX", "GETSET", "MSET", "MSETNX", "APPEND", "INCRBY", "INCRBYFLOAT"] {
         assert!(connection.call(&[name.as_bytes(), key, b"1"]).starts_with("-ERR key is reserved"), "{name}");
     }

@@ -59,7 +59,7 @@ struct Open {
     floor: u64,
     /// What members have answered, though its client may not know yet.
     answers: Vec<Seen>,
-    /// Its write was in a log before a recovery, so its receipt may show an older value than was left then.
+    /// Its write was in a log before a recovery, so its deduplication record may show an older value than was left then.
     ran_before_recovery: bool,
 }
 

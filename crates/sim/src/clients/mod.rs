@@ -188,7 +188,7 @@ impl Command for Access {
         self.may_write() && self.kind != Kind::Delete
     }
 
-    /// Large values come with large replies, whose receipts a gateway has dropped.
+    /// Large values come with large replies, whose deduplication records a gateway has dropped.
     fn encode(&self, seen: Seen) -> Bytes {
         let mut reply = postcard::to_stdvec(&seen).expect("memory takes it");
         reply.resize(reply.len() + self.value_bytes / 64, 0);

@@ -137,7 +137,7 @@ impl World {
         process.node.set_machine_clock(clock);
         env.remind(process.id, HEARTBEAT_INTERVAL, Input::Heartbeat);
         process.send_heartbeat(env);
-        process.node.sweep_receipts(|| true);
+        process.node.sweep_dedup_records(|| true);
         let (link, now) = (process.link, env.now);
         let leaders_seat = link.and_then(|link| self.pulsing_seat(id, link));
         let counted = leaders_seat.map(|seat| seat.core.coordinators());

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 
 /// Of marks, and of the stream that carries a copy.
 pub const FORMAT: u32 = 1;
-/// A copy sends each row whole, and a receipt may hold a reply with 64 MiB of values.
+/// A copy sends each row whole, and a deduplication record may hold a reply with 64 MiB of values.
 const MAX_BYTES: usize = 128 << 20;
 
 pub fn invalid(message: impl Into<String>) -> io::Error {

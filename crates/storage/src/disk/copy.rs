@@ -63,7 +63,7 @@ pub(super) struct Offer {
 
 /// A source's first messages: `None` while it prepares, and then its offer, or why it makes none.
 pub(super) type Opening = Result<Option<Offer>, String>;
-/// Each row says first whether it is a receipt, which has another rank. An empty chunk ends the rows.
+/// Each row says first whether it is a deduplication record, which has another rank. An empty chunk ends the rows.
 pub(super) type RowChunk = Vec<(bool, Bytes, Option<Value>)>;
 
 /// A full replica as it was at one position. It keeps its tables from being removed.

@@ -58,7 +58,7 @@ impl Tree {
         let is_in_memory = |rank| self.memtables.iter().any(|memtable| memtable.row_at(rank).is_some());
         let hidden: u64 = self.tables().map(|table| table.most_bytes_of(is_in_memory)).sum();
         let gone = hidden.saturating_sub(self.memtables.iter().map(|memtable| memtable.bytes).sum());
-        let has_deletions = self.memtables.iter().any(|it| it.deletions > 0 || it.has_deleted_receipts);
+        let has_deletions = self.memtables.iter().any(|it| it.deletions > 0 || it.has_deleted_dedup_records);
         self.has_expired_in_memory()
             || !self.runs.is_empty() && (has_deletions || (gone > 0 && self.would_shrink_with(gone)))
     }

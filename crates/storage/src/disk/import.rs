@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use ebb_protocol::ShardId;
 use ebb_protocol::copy::{CopyFailure, End};
 use ebb_protocol::expiry::ClockRecord;
-use ebb_protocol::log::receipt_rank;
+use ebb_protocol::log::dedup_rank;
 use ebb_protocol::log::{Checksum, EntryId, Position};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
@@ -336,8 +336,8 @@ impl Attempt<'_> {
             }
             let mut unpaid: usize = chunk.iter().map(|(_, key, value)| row_bytes(key, value)).sum();
             let mut rows = Vec::with_capacity(chunk.len());
-            for (is_receipt, key, value) in chunk {
-                let rank = if is_receipt { receipt_rank(&key) } else { Some(rank_of(&key)) };
+            for (is_dedup_record, key, value) in chunk {
+                let rank = if is_dedup_record { dedup_rank(&key) } else { Some(rank_of(&key)) };
                 let rank = rank.ok_or_else(|| CopyFailure::at_source("a receipt names no slot"))?;
                 let place = Some((rank, key.clone()));
                 if key.len() > MAX_KEY_BYTES || place <= last {

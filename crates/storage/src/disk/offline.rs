@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::format::Features;
-use ebb_protocol::log::{Effect, Entry, receipt_rank};
+use ebb_protocol::log::{Effect, Entry, dedup_rank};
 use ebb_protocol::slots::rank_of;
 
 use super::block::invalid;
@@ -78,7 +78,7 @@ pub fn read_folder(
             let page = tree.rows(&from, own.end, PAGE_BYTES).map_err(|bad| note(bad.cause)).ok();
             let Some(page) = page.or_else(|| tree.rows_in_hole(&from, own.end, PAGE_BYTES)) else { break };
             for ((rank, key), value) in page.rows {
-                if receipt_rank(&key) != Some(rank) {
+                if dedup_rank(&key) != Some(rank) {
                     take(Effect { key, value: Some(value) }, tree.clock.as_ref())?;
                 }
             }
@@ -113,7 +113,7 @@ fn read_unnamed(
             tree.memtables.iter().any(|memtable| memtable.get(rank, &key).is_some())
                 || tree.tables_for(rank).any(|it| matches!(it.get(&TableKey::new(rank, &key)), Ok(Some(_))))
         };
-        let is_wanted = receipt_rank(&key) != Some(rank) && !owners.iter().any(has_a_row);
+        let is_wanted = dedup_rank(&key) != Some(rank) && !owners.iter().any(has_a_row);
         let Some(mut value) = value.filter(|_| is_wanted) else { continue };
         // A deadline means nothing without its own shard's clock, and in doubt a key lives longer.
         let clock = owners.iter().find(|(own, _)| *own != (0..u64::MAX)).and_then(|it| it.1.clock.as_ref());

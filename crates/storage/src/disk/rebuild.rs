@@ -14,7 +14,7 @@ impl Table {
     pub fn has_every_row(&self) -> bool {
         let (mut rows, mut deletions) = (0, 0);
         let ended = self.walk(|_, block| {
-            for row in block?.iter().filter(|row| !row.is_receipt()) {
+            for row in block?.iter().filter(|row| !row.is_dedup_record()) {
                 (rows, deletions) = (rows + 1, deletions + u64::from(row.value.is_none()));
             }
             Some(())

@@ -65,7 +65,8 @@ impl Tree {
                 let row = &stretch[stretch[0].rank as usize % stretch.len()];
                 let older = self.memtables[age + 1..].iter().find_map(|it| it.get(row.rank, &row.key));
                 sample.extend(
-                    (!row.is_receipt()).then(|| (row.rank, row.key.clone(), older, stretch.len() as u64)),
+                    (!row.is_dedup_record())
+                        .then(|| (row.rank, row.key.clone(), older, stretch.len() as u64)),
                 );
             }
         }

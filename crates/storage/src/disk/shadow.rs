@@ -51,7 +51,7 @@ fn hidden_rows(memtables: &[Arc<Memtable>], runs: &[Run]) -> u64 {
         let is_in_older =
             |row: &Row| memtables[age + 1..].iter().any(|it| it.get(row.rank, &row.key).is_some());
         // Ranks end in a hash, so the sample follows no pattern in the writes.
-        let sample = memtable.rows().iter().filter(|row| row.rank % weight == 0 && !row.is_receipt());
+        let sample = memtable.rows().iter().filter(|row| row.rank % weight == 0 && !row.is_dedup_record());
         let has_value = |row: &&Row| matches!(newest_value(tables_for(runs, row), &key_of(row)), Ok(Some(_)));
         weight * sample.filter(|row| !is_in_older(row)).filter(has_value).count() as u64
     };

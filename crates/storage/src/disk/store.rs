@@ -8,7 +8,7 @@ use ebb_protocol::comparison::{Digest, Marker};
 use ebb_protocol::copy::{CopyProgress, FilesWanted};
 use ebb_protocol::expiry::ClockRecord;
 use ebb_protocol::fragments::Fragments;
-use ebb_protocol::log::{Checksum, Entry, Position, receipt_rank};
+use ebb_protocol::log::{Checksum, Entry, Position, dedup_rank};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
@@ -196,8 +196,8 @@ impl Store for DiskStore {
         self.look_up_span(shard, key, span)
     }
 
-    fn receipt(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
-        let Some(rank) = receipt_rank(key) else { return Ok(None) };
+    fn dedup_record(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
+        let Some(rank) = dedup_rank(key) else { return Ok(None) };
         Ok(self.look_up(shard, rank, key)?.map(|value| value.bytes))
     }
 

@@ -60,7 +60,7 @@ impl Misses {
 }
 
 impl MemoryStore {
-    /// After this many more reads of keys, receipts and pages, one is pending.
+    /// After this many more reads of keys, deduplication records and pages, one is pending.
     pub fn miss_after(&mut self, reads: u64) {
         self.misses.next = Some(reads);
     }

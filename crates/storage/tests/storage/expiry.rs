@@ -16,7 +16,7 @@ const SHARD: ShardId = ShardId(0);
 
 fn append(running: &mut Running, effects: &[Effect], hidden: &[Effect]) {
     let position = at(1, running.store.state(SHARD).log.last().index + 1);
-    running.store.append(SHARD, &[Entry::with_receipts(position, effects, None, hidden)]);
+    running.store.append(SHARD, &[Entry::with_dedup_records(position, effects, None, hidden)]);
     running.sync();
 }
 

@@ -11,7 +11,7 @@ use ebb_protocol::log::EntryId;
 use ebb_protocol::map::{
     ActiveEpoch, CopyOrder, Epoch, Forced, MapUpdate, Peer, Proposal, Replica, ShardRecord,
 };
-use ebb_protocol::operation::{Keys, Operation, Outcome, Recall, Receipts, Session, Stamp, Turn};
+use ebb_protocol::operation::{DedupRecords, Keys, Operation, Outcome, Recall, Session, Stamp, Turn};
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::recovery::{Decision, Survey, best_copy, next_era};
 use ebb_protocol::sharding::Sharding;
@@ -39,7 +39,7 @@ pub enum Op {
     Scan,
     /// Reads that other key, and replies with 0.
     ReadBulk,
-    /// A gateway's request with this number, which leaves only a receipt.
+    /// A gateway's request with this number, which leaves only a deduplication record.
     Numbered(u64),
     /// A gateway's increment, which replies with 0 if it isn't due.
     IncrementOnce {
@@ -59,7 +59,7 @@ impl Operation for Op {
         !matches!(self, Op::Read | Op::Clock | Op::Scan | Op::ReadBulk)
     }
 
-    fn run_once(&self, shard: &mut dyn Receipts) -> Result<u8, ReadError> {
+    fn run_once(&self, shard: &mut dyn DedupRecords) -> Result<u8, ReadError> {
         let turn = match *self {
             Op::Numbered(number) => Turn { number, ..Turn::default() },
             Op::IncrementOnce { number, is_repeat } => Turn { number, is_repeat, ..Turn::default() },
@@ -413,7 +413,7 @@ impl Cluster {
                 node.tick();
                 if let Some(window) = self.once_window {
                     node.order(Order::OnceWindow(window));
-                    node.sweep_receipts(|| true);
+                    node.sweep_dedup_records(|| true);
                 }
             }
             let now = self.now;

@@ -17,7 +17,7 @@ pub struct TableMeta {
     pub tail_checksum: u64,
     /// No row is below it.
     pub first_rank: u64,
-    /// These two leave receipts out.
+    /// These two leave deduplication records out.
     pub rows: u64,
     pub deletions: u64,
     /// Stored by the run.

@@ -105,7 +105,7 @@ impl TableWriter {
         open.filter_bytes += 1;
         open.deadlines.add(&row);
         let meta = &mut open.table.meta;
-        if !row.is_receipt() {
+        if !row.is_dedup_record() {
             meta.rows += 1;
             meta.deletions += u64::from(row.value.is_none());
         }

@@ -1,8 +1,8 @@
-//! How receipts are stored. All of it is part of the stored format.
+//! How deduplication records are stored. All of it is part of the stored format.
 
 use bytes::{BufMut, Bytes};
 use ebb_protocol::log::Effect;
-use ebb_protocol::operation::{Receipt, Session};
+use ebb_protocol::operation::{DedupRecord, Session};
 use serde::{Deserialize, Serialize};
 
 /// A slot's list of sessions is cut into pages, so that a change rewrites little of it.
@@ -28,7 +28,7 @@ enum StoredPage {
 pub struct Page {
     /// Above the generation of every session that had lost its seat when the page was written.
     pub floor: u64,
-    /// Each with whether its receipts may be bulky.
+    /// Each with whether its dedup records may be bulky.
     pub seats: Vec<(Session, bool)>,
     #[serde(skip)]
     pub is_restarted: bool,
@@ -85,12 +85,12 @@ fn key(slot: u16, seat: &[u8], place: u32) -> Bytes {
 }
 
 /// One varint, whose two low bits say what follows. The next is ignored, and the rest is the number.
-pub fn encode_cell(number: u64, receipt: Option<&Receipt>) -> Bytes {
-    let (kind, rest) = match receipt {
-        Some(Receipt::Reply(reply)) if reply == OK => (0, &[][..]),
-        Some(Receipt::Reply(reply)) => (1, &reply[..]),
-        Some(Receipt::NoRoom) => (2, &[][..]),
-        Some(Receipt::AsPreviewed(digest)) => (3, &digest.to_le_bytes()[..]),
+pub fn encode_cell(number: u64, dedup_record: Option<&DedupRecord>) -> Bytes {
+    let (kind, rest) = match dedup_record {
+        Some(DedupRecord::Reply(reply)) if reply == OK => (0, &[][..]),
+        Some(DedupRecord::Reply(reply)) => (1, &reply[..]),
+        Some(DedupRecord::NoRoom) => (2, &[][..]),
+        Some(DedupRecord::AsPreviewed(digest)) => (3, &digest.to_le_bytes()[..]),
         None => (3, &[][..]),
     };
     let mut head = [0; 10];
@@ -101,16 +101,16 @@ pub fn encode_cell(number: u64, receipt: Option<&Receipt>) -> Bytes {
     stored.into()
 }
 
-pub fn decode_cell(stored: &Bytes) -> Option<(u64, Option<Receipt>)> {
+pub fn decode_cell(stored: &Bytes) -> Option<(u64, Option<DedupRecord>)> {
     let (head, rest) = postcard::take_from_bytes::<u64>(stored).ok()?;
-    let receipt = match (head & 3, rest) {
-        (0, _) => Some(Receipt::Reply(Bytes::from_static(OK))),
-        (1, _) => Some(Receipt::Reply(stored.slice_ref(rest))),
-        (2, _) => Some(Receipt::NoRoom),
+    let dedup_record = match (head & 3, rest) {
+        (0, _) => Some(DedupRecord::Reply(Bytes::from_static(OK))),
+        (1, _) => Some(DedupRecord::Reply(stored.slice_ref(rest))),
+        (2, _) => Some(DedupRecord::NoRoom),
         (_, []) => None,
-        _ => Some(Receipt::AsPreviewed(u64::from_le_bytes(rest.try_into().ok()?))),
+        _ => Some(DedupRecord::AsPreviewed(u64::from_le_bytes(rest.try_into().ok()?))),
     };
-    Some((head >> 3, receipt))
+    Some((head >> 3, dedup_record))
 }
 
 #[cfg(test)]
@@ -118,8 +118,8 @@ ebb_pins::pin! {
     postcard: StoredPage;
     "pages' keys": [page_key(1, 0), page_key(1, 2)].concat();
     "cells' keys": [cell_key(1, 2, 3), cell_key(1, 300, 300)].concat();
-    "cells": [None, Some(Receipt::Reply("reply".into())), Some(Receipt::AsPreviewed(2)), Some(Receipt::NoRoom)]
-        .map(|receipt| encode_cell(1, receipt.as_ref()))
+    "cells": [None, Some(DedupRecord::Reply("reply".into())), Some(DedupRecord::AsPreviewed(2)), Some(DedupRecord::NoRoom)]
+        .map(|dedup_record| encode_cell(1, dedup_record.as_ref()))
         .concat();
     "a renewal": {
         let Effect { key, value } = renewal(1, 300, Session { generation: 2, id: 3 });

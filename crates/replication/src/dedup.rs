@@ -1,10 +1,10 @@
-//! A primary's view of its shard's receipts, by which a request that a gateway sends many times runs once.
+//! A primary's view of its shard's deduplication records, by which a request that a gateway sends many times runs once.
 //!
-//! A receipt holds a request's number and reply. It is a row of the shard's tree that no key can name, and is
+//! A dedup record holds a request's number and reply. It is a row of the shard's tree that no key can name, and is
 //! written in the request's own entry. So it is wherever the write is: in the log, the files and every copy. Rows
 //! belong to slots, and go with them when a shard is split.
 //!
-//! Each slot lists its sessions, each in a *seat*. A seat's receipts are in *cells*, and a new one overwrites a cell
+//! Each slot lists its sessions, each in a *seat*. A seat's dedup records are in *cells*, and a new one overwrites a cell
 //! whose answer the gateway has, so there are as many as it ever had requests open on that slot at once.
 //!
 //! A gateway keeps raising its generation, so a seat whose generation is far behind a newcomer's has been unused for
@@ -16,7 +16,7 @@
 //! A guest's generation is held to the time of day, or to the floor if that is higher. So it takes no seat that is in use
 //! until the list is full. One that is too high is refused and not lowered, since all copies of a request must have the same.
 //!
-//! A gateway has its bulky receipts dropped. If it falls silent, the primary drops them. It keeps the last number,
+//! A gateway has its bulky dedup records dropped. If it falls silent, the primary drops them. It keeps the last number,
 //! since the gateway may only be frozen.
 //!
 //! If `ebb recover` gives up rows of a slot, its list is *restarted*: emptied, and marked so for good. Any session may have
@@ -25,7 +25,7 @@
 //! Such a request also does without a list, or its seat's cells, that lie in a lasting hole. They would be in memory if they had
 //! been used in this epoch, and the fence stops any first copy from before it.
 //!
-//! A reply from a receipt acknowledges a write, so it waits for the commit like the first reply.
+//! A reply from a dedup record acknowledges a write, so it waits for the commit like the first reply.
 
 mod rows;
 
@@ -37,8 +37,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use ebb_protocol::format::{Feature, Features};
 use ebb_protocol::guard::Guard;
-use ebb_protocol::log::{Effect, receipt_rank};
-use ebb_protocol::operation::{MANY_RECEIPTS, RENEWAL_SECONDS, Recall, Receipt, Session, Stamp, Turn};
+use ebb_protocol::log::{Effect, dedup_rank};
+use ebb_protocol::operation::{
+    DedupRecord, MANY_DEDUP_RECORDS, RENEWAL_SECONDS, Recall, Session, Stamp, Turn,
+};
 use ebb_protocol::store::{ReadError, Store};
 use ebb_protocol::{ShardId, Time};
 use rustc_hash::FxHashMap;
@@ -54,7 +56,7 @@ pub const SESSIONS: usize = PAGE_SEATS;
 const MOST_SESSIONS: usize = 4096;
 /// How far a generation is behind when its seat counts as unused.
 const UNUSED_SECONDS: u64 = 3 * RENEWAL_SECONDS;
-/// How long a silent session keeps bulky receipts. A gateway that waits for an answer asks again much sooner.
+/// How long a silent session keeps bulky dedup records. A gateway that waits for an answer asks again much sooner.
 const SILENCE: Duration = Duration::from_secs(20);
 /// The most of the time between two sweeps that counts as silence. The rest may be this member's own pause.
 const LONGEST_GAP: Duration = Duration::from_secs(1);
@@ -62,18 +64,18 @@ const LONGEST_GAP: Duration = Duration::from_secs(1);
 const SWEPT_ROWS: usize = 256;
 /// This much of a page costs a sweep's budget as much as a small row that is read by itself.
 pub(crate) const BYTES_PER_READ: usize = 8 << 10;
-/// What a sweep pays for a seat's receipts, which may be large, in reads of small rows.
+/// What a sweep pays for a seat's dedup records, which may be large, in reads of small rows.
 const SWEPT_SEAT_COST: usize = 8;
 
 /// Includes uncommitted entries, so it must not outlive the primary's log.
 #[derive(Default)]
-pub(crate) struct Receipts {
+pub(crate) struct DedupRecords {
     slots: FxHashMap<u16, List>,
     /// The rows of the uncommitted entries that an epoch which takes no writes began with.
     inherited: Uncommitted,
-    /// Each slot with bulky receipts, after a time at or before which all their sessions were last heard.
+    /// Each slot with bulky dedup records, after a time at or before which all their sessions were last heard.
     bulky: BTreeSet<(Time, u16)>,
-    /// How many of the shard's slots have been searched for the bulky receipts of earlier epochs.
+    /// How many of the shard's slots have been searched for the bulky dedup records of earlier epochs.
     searched: usize,
     /// How long this primary has listened. Sessions are heard on this clock.
     listened: Time,
@@ -149,7 +151,7 @@ pub(crate) fn restart(slot: u16) -> Effect {
     List { is_restarted: true, ..List::default() }.page_row(slot, 0)
 }
 
-impl Receipts {
+impl DedupRecords {
     pub fn inherit(&mut self, rows: impl Iterator<Item = Effect>) {
         self.inherited.add(0, rows);
     }
@@ -174,7 +176,7 @@ impl Receipts {
                 let Ok(found) = cells.binary_search_by_key(&number, |cell| cell.number) else {
                     return Ok(if Guard::LateCopies.holds() { Recall::Unknown } else { Recall::Due });
                 };
-                return Ok(stored.receipt(seat, cells[found])?.map_or(Recall::Unknown, Recall::Ran));
+                return Ok(stored.dedup_record(seat, cells[found])?.map_or(Recall::Unknown, Recall::Ran));
             }
         }
         if list.is_restarted && last == 0 && stamp.turn.is_some_and(|turn| turn.is_repeat) {
@@ -195,14 +197,14 @@ impl Receipts {
         Ok(if stamp.after > last && Guard::Predecessors.holds() { Recall::Early } else { Recall::Due })
     }
 
-    /// The rows that record a request which is due, and which must go into the log as entry `index`. With no receipt,
+    /// The rows that record a request which is due, and which must go into the log as entry `index`. With no dedup record,
     /// it drops all the others if it can.
     pub fn keep<S: Store>(
         &mut self,
         store: &mut S,
         (shard, index): (ShardId, u64),
         (Stamp { slot, session, .. }, turn): (Stamp, Turn),
-        receipt: Option<&Receipt>,
+        dedup_record: Option<&DedupRecord>,
         features: &Features,
     ) -> Result<Vec<Effect>, ReadError> {
         let (mut rows, now) = (Vec::with_capacity(1), self.listened);
@@ -212,7 +214,7 @@ impl Receipts {
         let cells = list.cells(&mut stored, seat)?;
         let is_new = known.is_none() || cells.is_empty();
         let is_answered = |cell: &Cell| cell.number < turn.oldest_open;
-        if known.is_none() || (receipt.is_none() && cells.back().is_some_and(is_answered)) {
+        if known.is_none() || (dedup_record.is_none() && cells.back().is_some_and(is_answered)) {
             rows.extend(clear(cells, slot, seat));
         }
         let count = cells.len();
@@ -221,14 +223,14 @@ impl Receipts {
         // Most seats never have a second.
         cells.reserve_exact(usize::from(cells.capacity() == 0));
         cells.push_back(Cell { place, number: turn.number, index });
-        let ok = Receipt::Reply(Bytes::from_static(OK));
-        let receipt = receipt.unwrap_or(&ok);
+        let ok = DedupRecord::Reply(Bytes::from_static(OK));
+        let dedup_record = dedup_record.unwrap_or(&ok);
         rows.push(Effect {
             key: cell_key(slot, seat, place),
-            value: Some(encode_cell(turn.number, Some(receipt)).into()),
+            value: Some(encode_cell(turn.number, Some(dedup_record)).into()),
         });
 
-        let is_bulky = cells.len() > MANY_RECEIPTS || receipt.is_bulky();
+        let is_bulky = cells.len() > MANY_DEDUP_RECORDS || dedup_record.is_bulky();
         // Cells and pages are read up to the first that is missing, and rows from before a restart may lie beyond.
         if list.is_restarted && place as usize == count {
             let is_last_seat = known.is_none() && seat + 1 == list.seats.len();
@@ -257,7 +259,7 @@ impl Receipts {
         Ok(rows)
     }
 
-    /// The rows, if any, that drop some bulky receipts of silent sessions. They must go into the log as entry `index`.
+    /// The rows, if any, that drop some bulky dedup records of silent sessions. They must go into the log as entry `index`.
     /// It spends `budget` on the rows that it reads.
     pub fn sweep<S: Store>(
         &mut self,
@@ -378,7 +380,7 @@ impl List {
         Ok(lowest.unwrap_or(count))
     }
 
-    /// When the most silent session with bulky receipts was heard.
+    /// When the most silent session with bulky dedup records was heard.
     fn first_heard(&self) -> Option<Time> {
         self.seats.iter().filter(|seat| seat.is_bulky).map(|seat| seat.heard).min()
     }
@@ -484,17 +486,17 @@ impl<S: Store> Stored<'_, S> {
     }
 
     /// `None` if it was dropped.
-    fn receipt(
+    fn dedup_record(
         &mut self,
         seat: usize,
         Cell { place, index, number }: Cell,
-    ) -> Result<Option<Receipt>, ReadError> {
+    ) -> Result<Option<DedupRecord>, ReadError> {
         let key = cell_key(self.slot, seat, place);
         let row = if index > self.store.state(self.shard).committed {
             let entries = self.store.entries(self.shard, index, 0)?;
             entries
                 .first()
-                .and_then(|entry| entry.receipts().find(|row| row.key == key)?.value)
+                .and_then(|entry| entry.dedup_records().find(|row| row.key == key)?.value)
                 .map(|it| it.bytes)
         } else {
             self.row(&key)?
@@ -508,12 +510,12 @@ impl<S: Store> Stored<'_, S> {
         let Self { store, shard, .. } = self;
         let row = match self.inherited.get(key) {
             Some((_, value)) => Ok(value.map(|value| value.bytes.clone())),
-            None => store.receipt(*shard, key),
+            None => store.dedup_record(*shard, key),
         };
         self.has_given_up |= self.may_give_up
             && matches!(row, Err(ReadError::Damaged { .. }))
             && !store.is_unreadable(*shard)
-            && receipt_rank(key).is_some_and(|rank| store.holes(*shard).iter().any(|it| it.contains(&rank)));
+            && dedup_rank(key).is_some_and(|rank| store.holes(*shard).iter().any(|it| it.contains(&rank)));
         row
     }
 

@@ -1,9 +1,9 @@
-//! Primaries delete the keys in which the first release kept receipts, and nothing else.
+//! Primaries delete the keys in which the first release kept deduplication records, and nothing else.
 
 use std::time::Duration;
 
 use ebb_protocol::format::{Feature, Features};
-use ebb_protocol::old_receipts::old_receipt_key;
+use ebb_protocol::old_dedup::old_dedup_key;
 use ebb_protocol::operation::Outcome::Done;
 use ebb_protocol::store::Store;
 
@@ -17,11 +17,11 @@ fn sweeping(features: Features) -> Cluster {
     cluster
 }
 
-/// Receipts in lanes that lie far apart, among many pages of the user's keys in the same slot.
+/// Dedup records in lanes that lie far apart, among many pages of the user's keys in the same slot.
 fn plant(cluster: &mut Cluster, primary: u32) {
-    let receipts = [2, 3, 500, u32::MAX].map(|lane| old_receipt_key(0, lane));
-    let users = (0..KEYS as u32).map(|lane| old_receipt_key(0, lane)[1..].to_vec());
-    let keys = users.chain(receipts).map(Into::into).collect();
+    let dedup_records = [2, 3, 500, u32::MAX].map(|lane| old_dedup_key(0, lane));
+    let users = (0..KEYS as u32).map(|lane| old_dedup_key(0, lane)[1..].to_vec());
+    let keys = users.chain(dedup_records).map(Into::into).collect();
     assert_eq!(cluster.ask(primary, Op::Set(keys)), Some(Done(0)));
 }
 

@@ -1,4 +1,5 @@
-//! Deletes the [first release's receipts](ebb_protocol::old_receipts), which are ordinary keys and so count in `DBSIZE`.
+//! Deletes the [first release's deduplication records](ebb_protocol::old_dedup), which are ordinary keys and so count
+//! in `DBSIZE`.
 //!
 //! They lie only in the first slot of a shard that the cluster was created with, and nothing can write more. So a primary
 //! scans that slot once, and notes it in a hidden row. Any release can take the deletions. Only the note waits for the
@@ -8,12 +9,12 @@ use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::format::Feature;
 use ebb_protocol::log::Effect;
-use ebb_protocol::old_receipts::is_old_receipt;
+use ebb_protocol::old_dedup::is_old_dedup_record;
 use ebb_protocol::slots::first_rank;
 use ebb_protocol::store::{Place, ReadError, Store};
 
+use crate::dedup::Budget;
 use crate::local::Local;
-use crate::receipts::Budget;
 
 /// Follows the slot in the note's key. No other hidden row has this byte there.
 const SWEPT: u8 = 0xfb;
@@ -24,7 +25,7 @@ const LARGEST_PAGE_BYTES: usize = 256 << 10;
 const LEAST_NOTED_BYTES: u64 = 64 << 10;
 
 #[derive(Default)]
-pub(crate) enum OldReceipts {
+pub(crate) enum OldDedupRecords {
     #[default]
     Unknown,
     Scanning {
@@ -47,7 +48,7 @@ fn note(slot: u16) -> Effect {
     Effect { key: [&slot.to_be_bytes()[..], &[SWEPT]].concat().into(), value: Some(Bytes::new().into()) }
 }
 
-impl OldReceipts {
+impl OldDedupRecords {
     /// Goes as far as the budget and the caches allow.
     pub fn sweep<S: Store, R>(
         &mut self,
@@ -69,7 +70,7 @@ impl OldReceipts {
             *self = Self::Done;
         }
         if matches!(self, Self::Unnoted)
-            && local.features.has(Feature::SweptReceipts)
+            && local.features.has(Feature::SweptDedupRecords)
             && local.store.usage(shard).bytes >= LEAST_NOTED_BYTES
         {
             (*self, swept.note) = (Self::Done, Some(note(slot)));
@@ -85,7 +86,7 @@ impl OldReceipts {
         swept: &mut Swept,
     ) -> Result<(), ReadError> {
         if matches!(self, Self::Unknown) && budget.spend_spare(0) {
-            *self = match store.receipt(shard, &note(slot).key)? {
+            *self = match store.dedup_record(shard, &note(slot).key)? {
                 Some(_) => Self::Done,
                 None => {
                     Self::Scanning { from: (first_rank(slot), Bytes::new()), page_bytes: FIRST_PAGE_BYTES }
@@ -100,7 +101,7 @@ impl OldReceipts {
             let keys = page.rows.into_iter().filter_map(|((rank, key), _)| (rank < end).then_some(key));
             swept
                 .deletions
-                .extend(keys.filter(|key| is_old_receipt(key)).map(|key| Effect { key, value: None }));
+                .extend(keys.filter(|key| is_old_dedup_record(key)).map(|key| Effect { key, value: None }));
             *self = match page.next.filter(|next| next.0 < end) {
                 Some(from) => Self::Scanning { from, page_bytes: LARGEST_PAGE_BYTES.min(2 * *page_bytes) },
                 None => Self::Unnoted,

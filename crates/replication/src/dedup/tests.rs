@@ -8,7 +8,7 @@ const SHARD: ShardId = ShardId(0);
 
 struct Primary {
     store: MemoryStore,
-    receipts: Receipts,
+    dedup_records: DedupRecords,
     features: Features,
     now: Time,
 }
@@ -17,21 +17,23 @@ impl Primary {
     fn new() -> Self {
         let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
 
-        Self { store, receipts: Receipts::default(), features: Features::default(), now: Time::ZERO }
+        Self { store, dedup_records: DedupRecords::default(), features: Features::default(), now: Time::ZERO }
     }
 
     fn recall(&mut self, stamp: Stamp) -> Recall {
-        self.receipts.recall(&mut self.store, SHARD, &stamp).unwrap()
+        self.dedup_records.recall(&mut self.store, SHARD, &stamp).unwrap()
     }
 
-    /// Returns the bytes that the receipt adds to its entry.
-    fn run(&mut self, stamp: Stamp, receipt: Option<Receipt>) -> usize {
+    /// Returns the bytes that the deduplication record adds to its entry.
+    fn run(&mut self, stamp: Stamp, dedup_record: Option<DedupRecord>) -> usize {
         assert_eq!(self.recall(stamp), Recall::Due);
         let position = Position { epoch: 1, index: self.store.state(SHARD).log.last().index + 1 };
         let (entry, request) = ((SHARD, position.index), (stamp, stamp.turn.unwrap()));
-        let rows =
-            self.receipts.keep(&mut self.store, entry, request, receipt.as_ref(), &self.features).unwrap();
-        let entry = Entry::with_receipts(position, &[], None, &rows);
+        let rows = self
+            .dedup_records
+            .keep(&mut self.store, entry, request, dedup_record.as_ref(), &self.features)
+            .unwrap();
+        let entry = Entry::with_dedup_records(position, &[], None, &rows);
         self.store.append(SHARD, std::slice::from_ref(&entry));
         entry.size() - Entry::new(position, &[], None).size()
     }
@@ -47,14 +49,14 @@ impl Primary {
     fn sweep(&mut self, has_time: &dyn Fn() -> bool) {
         let position = Position { epoch: 1, index: self.store.state(SHARD).log.last().index + 1 };
         let (entry, budget) = ((SHARD, position.index), &mut Budget::new(has_time));
-        let rows = self.receipts.sweep(&mut self.store, entry, 0..=16_383, self.now, budget);
-        self.store.append(SHARD, &[Entry::with_receipts(position, &[], None, &rows)]);
+        let rows = self.dedup_records.sweep(&mut self.store, entry, 0..=16_383, self.now, budget);
+        self.store.append(SHARD, &[Entry::with_dedup_records(position, &[], None, &rows)]);
     }
 
     /// Goes on as another primary would, from the tree alone. Returns the tree's size.
     fn fail_over(&mut self) -> u64 {
         self.store.commit(SHARD, u64::MAX);
-        self.receipts = Receipts::default();
+        self.dedup_records = DedupRecords::default();
         self.store.usage(SHARD).bytes
     }
 }
@@ -68,19 +70,19 @@ fn stamp_of(session: Session, number: u64, oldest_open: u64) -> Stamp {
     Stamp { slot: 9000, session, after: 0, turn: Some(Turn { number, oldest_open, ..Turn::default() }) }
 }
 
-fn reply(bytes: impl Into<Bytes>) -> Option<Receipt> {
-    Some(Receipt::Reply(bytes.into()))
+fn reply(bytes: impl Into<Bytes>) -> Option<DedupRecord> {
+    Some(DedupRecord::Reply(bytes.into()))
 }
 
 #[test]
 fn every_open_request_gets_its_own_reply_before_its_commit_and_after_a_failover() {
     let mut primary = Primary::new();
-    let receipts = [reply(OK), reply(":7\r\n"), Some(Receipt::NoRoom), reply(vec![1; 8 << 20])];
-    let numbered = || (1..).zip(receipts.iter().cycle()).take(300).filter(|(n, _)| n % 4 > 0 || *n < 9);
-    numbered().for_each(|(number, receipt)| _ = primary.run(stamp(1, number, 1), receipt.clone()));
+    let dedup_records = [reply(OK), reply(":7\r\n"), Some(DedupRecord::NoRoom), reply(vec![1; 8 << 20])];
+    let numbered = || (1..).zip(dedup_records.iter().cycle()).take(300).filter(|(n, _)| n % 4 > 0 || *n < 9);
+    numbered().for_each(|(number, dedup_record)| _ = primary.run(stamp(1, number, 1), dedup_record.clone()));
     for _ in 0..2 {
-        for (number, receipt) in numbered() {
-            assert!(primary.recall(stamp(1, number, 1)) == Recall::Ran(receipt.clone().unwrap()));
+        for (number, dedup_record) in numbered() {
+            assert!(primary.recall(stamp(1, number, 1)) == Recall::Ran(dedup_record.clone().unwrap()));
         }
         // It was given up, and later ones have run.
         assert_eq!(primary.recall(stamp(1, 12, 1)), Recall::Unknown);
@@ -89,7 +91,7 @@ fn every_open_request_gets_its_own_reply_before_its_commit_and_after_a_failover(
 }
 
 #[test]
-fn a_new_request_does_without_receipts_in_a_hole_and_none_that_ran_runs_again() {
+fn a_new_request_does_without_dedup_records_in_a_hole_and_none_that_ran_runs_again() {
     for keeps_the_list in [false, true] {
         let mut primary = Primary::new();
         let repeat = |gateway, number| {
@@ -106,7 +108,7 @@ fn a_new_request_does_without_receipts_in_a_hole_and_none_that_ran_runs_again() 
         let ranks = ebb_protocol::slots::first_rank(9000)..ebb_protocol::slots::first_rank(9001);
         primary.store.damage_ranks(SHARD, ranks.clone());
         primary.store.scrub();
-        assert!(primary.receipts.recall(&mut primary.store, SHARD, &repeat(1, 3)).is_err());
+        assert!(primary.dedup_records.recall(&mut primary.store, SHARD, &repeat(1, 3)).is_err());
         assert_eq!(
             [stamp(1, 4, 1), repeat(1, 3)].map(|it| primary.recall(it)),
             [Recall::Due, Recall::Unknown]
@@ -131,8 +133,8 @@ fn a_new_request_does_without_receipts_in_a_hole_and_none_that_ran_runs_again() 
 fn a_read_finds_its_predecessor_among_inherited_entries() {
     let mut primary = Primary::new();
     primary.run(stamp(1, 1, 1), reply(OK));
-    primary.receipts = Receipts::default();
-    primary.receipts.inherit(primary.store.entries(SHARD, 1, 0).unwrap()[0].receipts());
+    primary.dedup_records = DedupRecords::default();
+    primary.dedup_records.inherit(primary.store.entries(SHARD, 1, 0).unwrap()[0].dedup_records());
     let read_after = |after| Stamp { after, turn: None, ..stamp(1, 0, 0) };
     assert_eq!([1, 2].map(|after| primary.recall(read_after(after))), [Recall::Due, Recall::Early]);
 }
@@ -188,17 +190,17 @@ fn a_sweep_on_a_slow_disk_stops_when_its_time_is_up_and_the_next_goes_on() {
     let mut primary = Primary::new();
     primary.run(stamp(1, 1, 1), reply(vec![1; 100_000]));
     primary.fail_over();
-    primary.receipts.listened = 2 * SILENCE;
+    primary.dedup_records.listened = 2 * SILENCE;
     for sweeps in 1..=5000 {
         let steps = std::cell::Cell::new(0);
         primary.sweep(&|| steps.replace(steps.get() + 1) < 2);
-        assert!(primary.receipts.searched <= 2 * sweeps);
+        assert!(primary.dedup_records.searched <= 2 * sweeps);
     }
     assert!(primary.fail_over() < 200);
 }
 
 #[test]
-fn a_thousand_live_gateways_keep_their_receipts_among_many_dead_ones() {
+fn a_thousand_live_gateways_keep_their_dedup_records_among_many_dead_ones() {
     let mut primary = Primary::new();
     let (mut dead, mut sizes) = (1000.., Vec::new());
     for round in 1..=10 {
@@ -311,7 +313,9 @@ fn the_rows_of_the_first_format_are_read_and_swept() {
     let list = [0, 64].into_iter().chain((10..74).flat_map(|session| [session, session])).collect();
     // Number 5, with a reply, and with the bit that once flagged an epoch of too few replicas.
     let rows = [row(&[0xff], list), row(&[3], [&[5 << 3 | 4 | 1][..], &[b'x'; 9000]].concat())];
-    primary.store.append(SHARD, &[Entry::with_receipts(Position { epoch: 1, index: 1 }, &[], None, &rows)]);
+    primary
+        .store
+        .append(SHARD, &[Entry::with_dedup_records(Position { epoch: 1, index: 1 }, &[], None, &rows)]);
     primary.fail_over();
     let of = |id, number| stamp_of(Session { generation: id, id }, number, 1);
     assert!(primary.recall(of(13, 5)) == Recall::Ran(reply(vec![b'x'; 9000]).unwrap()));
@@ -327,7 +331,7 @@ fn the_cells_of_a_list_that_was_given_up_do_not_pass_for_a_newcomers() {
     let mut primary = Primary::new();
     (7..10).for_each(|number| _ = primary.run(stamp(1, number, 0), reply("old")));
     let (position, loss) = (Position { epoch: 1, index: 4 }, Effect { key: page_key(9000, 0), value: None });
-    primary.store.append(SHARD, &[Entry::with_receipts(position, &[], None, &[loss])]);
+    primary.store.append(SHARD, &[Entry::with_dedup_records(position, &[], None, &[loss])]);
     primary.fail_over();
     primary.run(stamp(2, 1, 0), reply("new"));
     primary.fail_over();
@@ -345,7 +349,7 @@ fn a_restarted_list_runs_no_request_again_and_takes_up_no_row_that_was_left() {
     sessions.clone().for_each(|session| _ = primary.run(stamp(session, 1, 0), reply("old")));
     let position = Position { epoch: 1, index: primary.store.state(SHARD).log.last().index + 1 };
     let rows = [Effect { key: cell_key(9000, 0, 0), value: None }, restart(9000)];
-    primary.store.append(SHARD, &[Entry::with_receipts(position, &[], None, &rows)]);
+    primary.store.append(SHARD, &[Entry::with_dedup_records(position, &[], None, &rows)]);
     primary.fail_over();
     assert_eq!(primary.recall(repeat(stamp(1, 7, 0))), Recall::Unknown);
 
@@ -361,7 +365,7 @@ fn a_restarted_list_runs_no_request_again_and_takes_up_no_row_that_was_left() {
 fn long_after_its_restart_a_list_takes_a_first_write_that_a_failover_left_in_doubt() {
     let mut primary = Primary::new();
     let position = Position { epoch: 1, index: 1 };
-    primary.store.append(SHARD, &[Entry::with_receipts(position, &[], None, &[restart(9000)])]);
+    primary.store.append(SHARD, &[Entry::with_dedup_records(position, &[], None, &[restart(9000)])]);
     primary.fail_over();
     (1..10).for_each(|gateway| _ = primary.run(stamp(gateway * UNUSED_SECONDS, 1, 0), reply(OK)));
     primary.fail_over();
@@ -370,7 +374,7 @@ fn long_after_its_restart_a_list_takes_a_first_write_that_a_failover_left_in_dou
 
 #[test]
 #[ignore = "an open bug: docs/known-issues.md"]
-fn a_gateway_whose_clock_is_far_ahead_evicts_no_live_ones_receipt() {
+fn a_gateway_whose_clock_is_far_ahead_evicts_no_live_ones_dedup_record() {
     let (mut primary, live) = (Primary::new(), 1..=SESSIONS as u64);
     live.clone().for_each(|gateway| _ = primary.run(stamp(gateway, 1, 0), reply(OK)));
     primary.run(stamp(10 * UNUSED_SECONDS, 1, 0), reply(OK));

@@ -22,12 +22,12 @@ pub fn tag_of(slot: u16) -> &'static [u8] {
     &TAGS[usize::from(slot)]
 }
 
-pub fn is_old_receipt(key: &[u8]) -> bool {
+pub fn is_old_dedup_record(key: &[u8]) -> bool {
     let Some([b'{', tag @ .., b'}', _, _, _, _]) = key.strip_prefix(PREFIX) else { return false };
     tag == tag_of(slot_of(tag))
 }
 
-pub fn old_receipt_key(slot: u16, lane: u32) -> Vec<u8> {
+pub fn old_dedup_key(slot: u16, lane: u32) -> Vec<u8> {
     [PREFIX, b"{", tag_of(slot), b"}", &lane.to_be_bytes()].concat()
 }
 
@@ -36,9 +36,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_key_that_only_begins_like_a_receipt_is_the_users() {
-        assert!((0..SLOTS as u16).all(|slot| is_old_receipt(&old_receipt_key(slot, 1))));
-        assert!(!is_old_receipt(&[PREFIX, b"{orders}1234"].concat()));
-        assert!(!is_old_receipt(&[PREFIX, b"mine"].concat()));
+    fn a_key_that_only_begins_like_a_dedup_record_is_the_users() {
+        assert!((0..SLOTS as u16).all(|slot| is_old_dedup_record(&old_dedup_key(slot, 1))));
+        assert!(!is_old_dedup_record(&[PREFIX, b"{orders}1234"].concat()));
+        assert!(!is_old_dedup_record(&[PREFIX, b"mine"].concat()));
     }
 }
