@@ -12,4 +12,4 @@
 
 **Limits.** Another controller's file follows in that controller's next round, so the manual says to copy the leader's. The same test saw `ebb ca --rotate` refused just after a finalize, with a controller away, because a process looks for the new format twice a second. We left that: the refusal changes nothing, and the command can be repeated.
 
-**Tests.** `an_upgrade_is_called_finalized_only_once_the_recovery_file_says_so`, and the script `finalize_returns_before_recovery_knows`.
+**Tests.** `an_upgrade_is_called_finalized_only_once_the_key_bundle_says_so`, and the script `finalize_returns_before_recovery_knows`.

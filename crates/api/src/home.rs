@@ -16,7 +16,7 @@ use crate::{Error, ErrorKind, Result};
 /// orchestrator.pid
 /// stamp-*                 shows whether the home is a copy
 /// token                   an admin's token, and the authority's certificate
-/// recovery                the authority's key; a copy of it rebuilds a lost control machine
+/// recovery                the key bundle: a copy of it rebuilds a lost control machine
 /// identity.json           this controller's key and certificates
 /// clients.pem             only if a person put it here: the certificate and key that this machine shows to clients
 /// remote                  only after `ebb connect`: the URL of an orchestrator on another machine
@@ -89,7 +89,7 @@ impl Home {
         self.root.join("token")
     }
 
-    pub fn recovery_file(&self) -> PathBuf {
+    pub fn key_bundle(&self) -> PathBuf {
         self.root.join("recovery")
     }
 
@@ -124,8 +124,8 @@ impl Home {
 
     /// The format that a controller's keys name, which a finalize raises. `None` if they are missing or unreadable.
     pub fn first_format(&self) -> Option<Format> {
-        if self.recovery_file().exists() {
-            return Some(ebb_tls::Authority::read(&self.recovery_file()).ok()?.first_format);
+        if self.key_bundle().exists() {
+            return Some(ebb_tls::Authority::read(&self.key_bundle()).ok()?.first_format);
         }
         match Credentials::read(&self.token_file()) {
             Ok(token) => token.is_old().then_some(0),

@@ -143,7 +143,7 @@ fn following_a_log_ends_once_its_member_is_gone() {
 }
 
 #[test]
-fn the_recovery_file_alone_gives_a_new_orchestrator_the_old_identity() {
+fn the_key_bundle_alone_gives_a_new_orchestrator_the_old_identity() {
     let (old, new, remote) = (Ebb::new(), Ebb::extra(), Ebb::extra());
     old.ok("up --hosts none");
     let token = std::fs::read(old.home().join("token")).unwrap();

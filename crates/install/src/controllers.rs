@@ -117,8 +117,8 @@ impl Installation {
     /// Coming from an earlier release, the controller that would have made it may be among the lost.
     fn make_authority_if_old(&self) -> Result<()> {
         let old = Credentials::read(&self.home.token_file()).ok().filter(Credentials::is_old);
-        if let Some(old) = old.filter(|_| !self.home.recovery_file().exists()) {
-            Authority::new(old.installation(), ebb_tls::now()).write(&self.home.recovery_file())?;
+        if let Some(old) = old.filter(|_| !self.home.key_bundle().exists()) {
+            Authority::new(old.installation(), ebb_tls::now()).write(&self.home.key_bundle())?;
         }
         Ok(())
     }
@@ -239,7 +239,7 @@ pub(super) async fn enlist(home: &Home, client: &Client, listen: SocketAddr, set
     ebb_files::replace(&home.viewer_key_file(), identity.viewer_key.as_bytes())?;
     home.controller_list().write(&addresses)?;
     let SharedIdentity { authority, trust, .. } = identity;
-    authority.write(&home.recovery_file())?;
+    authority.write(&home.key_bundle())?;
     authority.identity(Holder::Controller, setup.ip, trust, ebb_tls::now())?.write(home.root())?;
     Credentials::first_of(&authority).write(&home.token_file())?;
     let _ = std::fs::remove_file(home.remote_file());

@@ -144,7 +144,7 @@ impl Installation {
         }
         warnings.push(format!(
             "the conversion has rewritten {}; copy it again",
-            self.home.recovery_file().display()
+            self.home.key_bundle().display()
         ));
         Ok(warnings)
     }

@@ -63,7 +63,7 @@ impl Installation {
     /// A new installation would never adopt the last one's upgrade, and yet its processes would follow that for good.
     pub(super) fn set_aside_an_earlier_upgrade(&self) -> Result<()> {
         let (home, note) = (&self.home, ebb_release::Programs::of(&self.home).note_file());
-        let traces = [home.token_file(), home.recovery_file(), home.store_file(), home.raft_log()];
+        let traces = [home.token_file(), home.key_bundle(), home.store_file(), home.raft_log()];
         if note.exists() && !traces.iter().any(|it| it.exists()) && self.joined_hosts()?.is_empty() {
             std::fs::rename(&note, note.with_added_extension("earlier"))?;
             ebb_files::sync_folder_of(&note)?;

@@ -76,7 +76,7 @@ pub async fn start(home: &Home, settings: Settings) -> Result<impl Future<Output
 /// A new installation writes to its store before it makes its keys. So an empty store beside a key was lost.
 fn open_store(home: &Home) -> Result<(Store, Rows)> {
     let (store, rows) = Store::open(&home.store_file())?;
-    let has_key = home.token_file().try_exists()? || home.recovery_file().try_exists()?;
+    let has_key = home.token_file().try_exists()? || home.key_bundle().try_exists()?;
     if has_key && !rows.is_empty() {
         return Ok((store, rows));
     }

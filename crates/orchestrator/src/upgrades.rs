@@ -45,7 +45,7 @@ impl Service {
         let (reply, _) =
             self.writer.submit(Request::AdvanceUpgrade(controllers), Observations::new()).await?;
         let Reply::Upgrade(row) = reply else { unreachable!("that request gets an upgrade") };
-        // A person copies `recovery` as soon as they hear of the finalize.
+        // A person copies the key bundle as soon as they hear of the finalize.
         if row.as_ref().is_some_and(|it| it.stage == UpgradeStage::Finalized) {
             self.issuer.note_format(self).await?;
         }

@@ -1,4 +1,4 @@
-//! The certificate authority, whose whole state is the recovery file.
+//! The certificate authority, whose whole state is the key bundle.
 //!
 //! A rotation has two steps. In the first, the old key signs the new one, so whoever trusts either accepts the new
 //! certificates, and machines may renew in any order. The second stops trusting the old key.

@@ -1,14 +1,14 @@
-//! Reads the recovery file or an identity's file, and checks its version.
+//! Reads the key bundle or an identity's file, and checks its version.
 
 use crate::error::invalid;
 
-/// Of the recovery file and of an identity's file.
+/// Of the key bundle and of an identity's file.
 pub(crate) const FORMAT: u32 = 1;
 
 pub(crate) fn read_json<T: serde::de::DeserializeOwned>(file: &std::path::Path) -> std::io::Result<T> {
     let read = || {
         let json = std::fs::read(file)?;
-        // Only the recovery file has a checksum.
+        // Only the key bundle has a checksum.
         if ebb_files::checked::is_damaged(&json) {
             return Err(invalid("it is damaged; put your copy of it there, or another controller's"));
         }

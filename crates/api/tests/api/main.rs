@@ -1,5 +1,5 @@
 //! The API's documents and files.
 
 mod controller_list;
-mod recovery_file;
+mod key_bundle;
 mod spec;

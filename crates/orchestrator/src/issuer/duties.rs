@@ -130,7 +130,7 @@ impl Issuer {
         Ok(())
     }
 
-    /// Saves a finalized format in the `recovery` file.
+    /// Saves a finalized format in the key bundle.
     pub async fn note_format(&self, service: &Service) -> Result<()> {
         let format = service.feed.read().objects.upgrade().map_or(0, |it| it.format);
         if format <= self.shared().authority.first_format {
@@ -190,7 +190,7 @@ impl Issuer {
         let unsaved = timeout(SAVED_WITHIN, held.wait_for(is_held)).await.is_err().then(|| {
             "the request has taken effect, but is not saved: most controllers have yet to copy the new key".into()
         });
-        // With every machine up it ends in a moment, and a person then has only one `recovery` file to copy.
+        // With every machine up it ends in a moment, and a person then has only one key bundle to copy.
         let deadline = Instant::now() + ENDS_WITHIN;
         let is_nobody_away = || service.feed.read().objects.hosts.values().all(|it| it.ready || it.forgotten);
         while unsaved.is_none()

@@ -32,7 +32,7 @@ impl Issuer {
             latecomers_file(home).write(&others)?;
         }
         let authority = match (token, old) {
-            _ if home.recovery_file().try_exists()? => Authority::read(&home.recovery_file())?,
+            _ if home.key_bundle().try_exists()? => Authority::read(&home.key_bundle())?,
             (None, _) => {
                 let mut authority = Authority::new(rand::random(), ebb_tls::now());
                 authority.first_format = *format::build().formats.end();
@@ -47,7 +47,7 @@ impl Issuer {
                 bail!(
                     "this home has a token but no {}; put your copy of that file there. If there is none, and no other \
                      controller either, remove the token to start a new installation",
-                    home.recovery_file().display()
+                    home.key_bundle().display()
                 )
             }
         };

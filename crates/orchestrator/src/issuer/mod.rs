@@ -158,16 +158,16 @@ fn latecomers_file(home: &Home) -> ControllerList {
     ControllerList::in_folder(&home.orchestrator_dir())
 }
 
-/// Writes only what differs, so that a controller starts on a full disk. The other files follow from the recovery file.
+/// Writes only what differs, so that a controller starts on a full disk. The other files follow from the key bundle.
 fn save(
     home: &Home,
     ip: IpAddr,
     shared @ SharedIdentity { authority, trust, .. }: &SharedIdentity,
 ) -> std::io::Result<()> {
     // A person may have copied it here.
-    let is_exposed = home.recovery_file().metadata().is_ok_and(|it| it.mode() & 0o077 != 0);
-    if is_exposed || Authority::read(&home.recovery_file()).ok().as_ref() != Some(authority) {
-        authority.write(&home.recovery_file())?;
+    let is_exposed = home.key_bundle().metadata().is_ok_and(|it| it.mode() & 0o077 != 0);
+    if is_exposed || Authority::read(&home.key_bundle()).ok().as_ref() != Some(authority) {
+        authority.write(&home.key_bundle())?;
     }
     let is_current = |it: &Identity| {
         it.certificates.authorities.starts_with(&authority.certificate)

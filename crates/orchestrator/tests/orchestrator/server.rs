@@ -274,7 +274,7 @@ async fn secrets_are_for_their_owner_and_a_home_has_one_orchestrator() {
     for file in [
         home.token_file(),
         home.viewer_key_file(),
-        home.recovery_file(),
+        home.key_bundle(),
         home.root().join("identity.json"),
         home.store_file(),
     ] {
@@ -326,7 +326,7 @@ async fn the_ledger_gives_every_record_in_order_while_and_after_they_are_archive
 }
 
 #[tokio::test]
-async fn an_upgrade_is_called_finalized_only_once_the_recovery_file_says_so() {
+async fn an_upgrade_is_called_finalized_only_once_the_key_bundle_says_so() {
     let (folder, mut settings) = (TempDir::new().unwrap(), Settings::default());
     // A release with a format to rise to, on hosts that are never missed.
     settings.release.formats = 1..=settings.release.formats.end() + 1;
@@ -350,5 +350,5 @@ async fn an_upgrade_is_called_finalized_only_once_the_recovery_file_says_so() {
     while client.upgrade().await.unwrap().unwrap().stage != UpgradeStage::Finalized {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
-    assert_eq!(ebb_tls::Authority::read(&home.recovery_file()).unwrap().first_format, *runs.formats.end());
+    assert_eq!(ebb_tls::Authority::read(&home.key_bundle()).unwrap().first_format, *runs.formats.end());
 }

@@ -183,7 +183,7 @@ impl Transaction<'_> {
         )))
     }
 
-    /// The `recovery` file of 0.4.0 has no checksum. With a damaged key, no sound copy would accept what is signed now.
+    /// The key bundle of 0.4.0 has no checksum. With a damaged key, no sound copy would accept what is signed now.
     fn check_root_key(&self, joins: &[&Join], asked: &Conversion) -> Result<()> {
         let records =
             joins.iter().flat_map(|it| records_in(it)).chain(self.objects().records.values().cloned());
