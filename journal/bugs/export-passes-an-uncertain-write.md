@@ -30,5 +30,5 @@ The operator's own timeout doesn't help if it is paused between two holds. A lat
 
 **What is left.** In the runs of the first sighting, one `PTTL` was at least 11 ms low after every process was killed. It isn't traced, but fits [a new primary that ran ahead](new-primary-runs-ahead.md).
 
-**Tests.** `a_cut_has_an_uncertain_write_that_is_logged_and_waits_for_its_commit`, `an_export_through_an_uncommitted_entry_has_the_writes_up_to_it_and_commits_none`, and `regressions/wrong/export_passes_an_uncertain_write.py`.
-For the hold, `a_held_shard_runs_no_write_that_may_be_given_up_before_the_cuts_instant` and `a_release_after_the_holds_limit_voids_the_cut_even_before_the_next_tick`, which both failed before.
+**Tests.** `a_snapshot_has_an_uncertain_write_that_is_logged_and_waits_for_its_commit`, `an_export_through_an_uncommitted_entry_has_the_writes_up_to_it_and_commits_none`, and `regressions/wrong/export_passes_an_uncertain_write.py`.
+For the hold, `a_held_shard_runs_no_write_that_may_be_given_up_before_the_snapshots_instant` and `a_release_after_the_holds_limit_voids_the_snapshot_even_before_the_next_tick`, which both failed before.

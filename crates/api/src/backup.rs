@@ -130,14 +130,14 @@ pub enum BackupOutcome {
     Failed(String),
 }
 
-/// The cut from which a cluster is being filled.
+/// The consistent snapshot from which a cluster is being filled.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Restore {
     pub from: String,
     pub cluster: ClusterId,
     pub step: u64,
     pub at: Timestamp,
-    /// Names its hold on the cut, if the store took one.
+    /// Names its hold on the snapshot, if the store took one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hold: Option<u64>,
     /// About how much one copy of its data takes.
@@ -181,7 +181,7 @@ pub struct BackupStatus {
     /// While tables are being uploaded.
     pub uploaded_percent: Option<u8>,
     pub trouble: Option<String>,
-    /// What has been failing for a while, though cuts may go on.
+    /// What has been failing for a while, though snapshots may go on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub neglect: Option<String>,
 }

@@ -66,7 +66,7 @@ pub enum Query {
     Endpoint {
         cluster: String,
     },
-    /// Takes a cut, and gives an id.
+    /// Takes a consistent snapshot, and gives an id.
     Export {
         cluster: String,
         pattern: Option<String>,

@@ -11,13 +11,13 @@ use serde::Serialize;
 
 use crate::archive::CALLS_AT_ONCE;
 use crate::error::{Error, Result, unless_bad};
-use crate::format::{Chunk, Head, Lapse, Moment, Piece, Series, Snapshot, Step};
+use crate::format::{Base, Chunk, Head, Lapse, Moment, Piece, Series, Step};
 use crate::newest::Newest;
 use crate::{Archive, Prefetch, dating};
 
 const PIECES_AT_ONCE: usize = 4;
 
-/// A cut this much older than the wanted time is no news.
+/// A consistent snapshot this much older than the wanted time is no news.
 const USUAL_LAG: Duration = Duration::from_secs(5);
 
 pub struct Catalog {
@@ -27,7 +27,7 @@ pub struct Catalog {
     /// Oldest first.
     pub(crate) series: Vec<Series>,
     /// By their series' first steps.
-    bad_snapshots: BTreeMap<u64, Error>,
+    bad_bases: BTreeMap<u64, Error>,
     /// One that is later than `last`.
     bad_step: Option<Error>,
     /// Some bad object that it has met.
@@ -35,7 +35,7 @@ pub struct Catalog {
 }
 
 pub struct Found {
-    pub cut: Moment,
+    pub snapshot: Moment,
     /// The cluster's, as it was then.
     pub spec: String,
     /// About how much one copy of the data takes while it is restored.
@@ -46,7 +46,7 @@ pub struct Found {
 
 /// What has been read of the steps, by their numbers.
 #[derive(Default)]
-struct Cuts {
+struct Snapshots {
     moments: BTreeMap<u64, Moment>,
     unchanged_until: BTreeMap<u64, Timestamp>,
     bad: BTreeMap<u64, Error>,
@@ -59,20 +59,21 @@ pub struct Span {
     pub cluster: String,
     pub earliest: Timestamp,
     pub latest: Timestamp,
-    pub without_cuts: Vec<Lapse>,
+    #[serde(rename = "withoutCuts")]
+    pub without_snapshots: Vec<Lapse>,
     pub bytes: u64,
 }
 
 impl Catalog {
     pub async fn read(archive: &Archive) -> Result<Self> {
         let Newest { head, last, bad_head, bad_step, .. } = Newest::read(archive).await?;
-        let (mut series, mut bad_snapshots) = (Vec::new(), BTreeMap::new());
+        let (mut series, mut bad_bases) = (Vec::new(), BTreeMap::new());
         let mut next = last.newest.clone().map(|it| Series { last: head.extend(it.last), ..it });
         while let Some(one) = next.take().filter(|it| it.first.step >= last.first_series) {
-            match unless_bad(archive.value::<Snapshot>(&one.snapshot).await)? {
-                Ok(snapshot) => next = snapshot.previous,
+            match unless_bad(archive.value::<Base>(&one.base).await)? {
+                Ok(base) => next = base.previous,
                 Err(error) => {
-                    bad_snapshots.insert(one.first.step, error);
+                    bad_bases.insert(one.first.step, error);
                     // Each step before it names the series before, too.
                     next = sound_step_before(archive, &last, one.first.step).await?.and_then(|it| it.newest);
                 }
@@ -80,8 +81,8 @@ impl Catalog {
             series.push(one);
         }
         series.reverse();
-        let damage = bad_head.or(bad_step.clone()).or(bad_snapshots.values().next_back().cloned());
-        Ok(Self { archive: archive.clone(), head, last, series, bad_snapshots, bad_step, damage })
+        let damage = bad_head.or(bad_step.clone()).or(bad_bases.values().next_back().cloned());
+        Ok(Self { archive: archive.clone(), head, last, series, bad_bases, bad_step, damage })
     }
 
     pub async fn spans(&self) -> Result<Vec<Span>> {
@@ -91,10 +92,10 @@ impl Catalog {
             cluster: self.head.name.clone(),
             earliest: series[0].first.at,
             latest: series[series.len() - 1].last.at,
-            without_cuts: within(series[0].first.step, series[series.len() - 1].last.step).collect(),
+            without_snapshots: within(series[0].first.step, series[series.len() - 1].last.step).collect(),
             bytes: series[0].shared_bytes + series.iter().map(|it| it.own_bytes).sum::<u64>(),
         };
-        let (mut series, mut spoilt) = (self.series.clone(), self.bad_snapshots.keys().copied().collect());
+        let (mut series, mut spoilt) = (self.series.clone(), self.bad_bases.keys().copied().collect());
         for hole in self.archive.holes().await? {
             self.leave_out_lost_log(hole, &mut series, &mut spoilt).await?;
             self.leave_out_lost_tables(hole, &mut spoilt).await?;
@@ -104,7 +105,7 @@ impl Catalog {
         Ok(unbroken.filter(|it| is_sound(&it[0])).map(span).collect())
     }
 
-    /// Ends each series before a step that is bad. Those that have no cut before it are `spoilt`.
+    /// Ends each series before a step that is bad. Those that have no snapshot before it are `spoilt`.
     async fn leave_out_lost_log(
         &self,
         hole: u64,
@@ -117,10 +118,10 @@ impl Catalog {
             return Ok(());
         }
         for place in series.partition_point(|it| it.last.step < hole)..series.len() {
-            let Ok(snapshot) = unless_bad(archive.value::<Snapshot>(&series[place].snapshot).await)? else {
+            let Ok(base) = unless_bad(archive.value::<Base>(&series[place].base).await)? else {
                 continue;
             };
-            if snapshot.first_step().min(series[place].first.step) > hole {
+            if base.first_step().min(series[place].first.step) > hole {
                 break;
             }
             let before = sound_step_before(archive, &self.last, hole).await?.and_then(|it| it.newest);
@@ -137,7 +138,7 @@ impl Catalog {
     async fn leave_out_lost_tables(&self, hole: u64, spoilt: &mut BTreeSet<u64>) -> Result<()> {
         for series in self.series.iter().rev().skip_while(|it| it.first.step != hole) {
             let check = async {
-                for piece in self.archive.value::<Snapshot>(&series.snapshot).await?.pieces {
+                for piece in self.archive.value::<Base>(&series.base).await?.pieces {
                     self.archive.check_presence(&chunks_of(&self.archive, &piece).await?).await?;
                 }
                 Ok(())
@@ -160,32 +161,31 @@ impl Catalog {
         Ok(all)
     }
 
-    /// The last cut at or before a time, or the last of all.
+    /// The last snapshot at or before a time, or the last of all.
     pub async fn find(&self, time: Option<Timestamp>) -> Result<Option<Found>> {
         let chosen = match time {
             Some(time) => self.choose(time).await?,
             None => self.series.last().map(|it| (it.last.step, None)),
         };
         let Some((number, doubt)) = chosen else { return self.damage.clone().map_or(Ok(None), Err) };
-        if let Some(error) = self.bad_snapshots.get(&self.series[self.series_of(number)].first.step) {
+        if let Some(error) = self.bad_bases.get(&self.series[self.series_of(number)].first.step) {
             return Err(error.clone());
         }
-        let Step { moment: cut, spec, notes, .. } = self.archive.step(self.head.cluster, number).await?;
-        let Snapshot { pieces, .. } =
-            self.archive.value(&self.series[self.series_of(number)].snapshot).await?;
+        let Step { moment: snapshot, spec, notes, .. } = self.archive.step(self.head.cluster, number).await?;
+        let Base { pieces, .. } = self.archive.value(&self.series[self.series_of(number)].base).await?;
         let tables: u64 = pieces.iter().map(|it| it.shared_bytes + it.own_bytes).sum();
         let bytes = tables.max(notes.unwrap_or_default().data_bytes);
         match self.bad_step.as_ref().filter(|_| time.is_none()) {
             Some(error) => {
-                Err(Error::Refused(format!("{error}; the last cut before it is `--at {}`", cut.at)))
+                Err(Error::Refused(format!("{error}; the last cut before it is `--at {}`", snapshot.at)))
             }
-            None => Ok(Some(Found { cut, spec, bytes, doubt })),
+            None => Ok(Some(Found { snapshot, spec, bytes, doubt })),
         }
     }
 
-    /// For how long the backup must go on until `keep` lets a cut go.
-    pub fn life_left(&self, cut: Moment, keep: Duration) -> Duration {
-        let next = self.series.get(self.series_of(cut.step) + 1).map_or(self.last.moment, |it| it.first);
+    /// For how long the backup must go on until `keep` lets a snapshot go.
+    pub fn life_left(&self, snapshot: Moment, keep: Duration) -> Duration {
+        let next = self.series.get(self.series_of(snapshot.step) + 1).map_or(self.last.moment, |it| it.first);
         (next.age + keep).saturating_sub(self.last.moment.age)
     }
 
@@ -204,26 +204,27 @@ impl Catalog {
         };
         let (mut due, mut read) =
             (Vec::from_iter((0..self.series.len()).filter(may_have_it)), BTreeSet::new());
-        let mut cuts = Cuts::default();
-        cuts.moments.extend(self.series.iter().map(|it| (it.first.step, it.first)));
-        cuts.moments
+        let mut snapshots = Snapshots::default();
+        snapshots.moments.extend(self.series.iter().map(|it| (it.first.step, it.first)));
+        snapshots
+            .moments
             .extend((!self.last.clocks.is_empty()).then_some((self.last.moment.step, self.last.moment)));
         let (moments, choice) = loop {
             for place in due.drain(..) {
-                self.read_cuts(&self.series[place], &mut cuts).await?;
+                self.read_snapshots(&self.series[place], &mut snapshots).await?;
                 read.insert(place);
             }
-            let moments = Vec::from_iter(cuts.moments.values().copied());
+            let moments = Vec::from_iter(snapshots.moments.values().copied());
             let Some(choice) = dating::choose(&moments, time) else { return Ok(None) };
-            match self.series_of(moments[choice.cut].step) {
+            match self.series_of(moments[choice.snapshot].step) {
                 place if read.contains(&place) => break (moments, choice),
                 place => due.push(place),
             }
         };
-        let (Moment { step, at, .. }, next) = (moments[choice.cut], moments.get(choice.cut + 1));
-        let between = cuts.bad.range(step..next.map_or(u64::MAX, |it| it.step)).map(|(_, error)| error);
+        let (Moment { step, at, .. }, next) = (moments[choice.snapshot], moments.get(choice.snapshot + 1));
+        let between = snapshots.bad.range(step..next.map_or(u64::MAX, |it| it.step)).map(|(_, error)| error);
         let bad = between.chain(self.bad_step.iter().filter(|_| next.is_none())).next();
-        let until = choice.until.max(cuts.unchanged_until.get(&step).copied().unwrap_or(at));
+        let until = choice.until.max(snapshots.unchanged_until.get(&step).copied().unwrap_or(at));
         let place = self.series_of(step);
         let goes_on =
             step < self.series[place].last.step || self.series.get(place + 1).is_some_and(|it| it.follows_on);
@@ -240,16 +241,22 @@ impl Catalog {
         Ok(Some((step, doubt)))
     }
 
-    async fn read_cuts(&self, Series { first, last, .. }: &Series, cuts: &mut Cuts) -> Result<()> {
+    async fn read_snapshots(
+        &self,
+        Series { first, last, .. }: &Series,
+        snapshots: &mut Snapshots,
+    ) -> Result<()> {
         let read = |number| async move { (number, self.archive.step(self.head.cluster, number).await) };
         let mut steps = stream::iter(first.step..=last.step).map(read).buffered(CALLS_AT_ONCE);
         while let Some((number, step)) = steps.next().await {
             match unless_bad(step)? {
-                Ok(step) => cuts.moments.extend((!step.clocks.is_empty()).then_some((number, step.moment))),
-                Err(error) => _ = cuts.bad.insert(number, error),
+                Ok(step) => {
+                    snapshots.moments.extend((!step.clocks.is_empty()).then_some((number, step.moment)))
+                }
+                Err(error) => _ = snapshots.bad.insert(number, error),
             }
         }
-        cuts.unchanged_until.insert(last.step, last.at);
+        snapshots.unchanged_until.insert(last.step, last.at);
         Ok(())
     }
 
@@ -264,7 +271,7 @@ impl Catalog {
         };
         let met = RefCell::new(HashSet::new());
         for series in &self.series {
-            let (earlier, pieces) = (met.take(), archive.value::<Snapshot>(&series.snapshot).await?.pieces);
+            let (earlier, pieces) = (met.take(), archive.value::<Base>(&series.base).await?.pieces);
             let count_once = |chunk: &Chunk, rows| {
                 if met.borrow_mut().insert(chunk_id(chunk)) && !earlier.contains(&chunk_id(chunk)) {
                     count(chunk, rows);

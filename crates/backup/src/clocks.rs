@@ -1,4 +1,4 @@
-//! Dates a cut by most of the members' clocks, so that no one clock decides what a time restores.
+//! Dates a consistent snapshot by most of the members' clocks, so that no one clock decides what a time restores.
 
 use std::ops::RangeInclusive;
 
@@ -7,7 +7,7 @@ use jiff::{SignedDuration, Timestamp};
 /// Sound clocks differ by less.
 const TOLERANCE: SignedDuration = SignedDuration::from_millis(100);
 
-/// What one clock may have shown at the cut's instant.
+/// What one clock may have shown at the snapshot's instant.
 pub type Reading = RangeInclusive<Timestamp>;
 
 pub fn agrees(reading: &Reading, time: Timestamp) -> bool {
@@ -29,7 +29,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_wrong_host_dates_no_cut() {
+    fn one_wrong_host_dates_no_snapshot() {
         let date = |second| Timestamp::from_second(second).unwrap();
         let dated = |own, members: &[i64]| {
             agreed(date(own), &Vec::from_iter(members.iter().map(|it| date(*it)..=date(*it)))).as_second()

@@ -1,7 +1,7 @@
-//! Chooses the cut for a time of day, though the clock that dated some cuts may have been wrong.
+//! Chooses the consistent snapshot for a time of day, though the clock that dated some snapshots may have been wrong.
 //!
-//! A cut has a date and an age. While the clock is steady, the two differ by a constant *offset*. An outage raises that, and
-//! only a clock that is set back lowers it.
+//! A snapshot has a date and an age. While the clock is steady, the two differ by a constant *offset*. An outage raises
+//! that, and only a clock that is set back lowers it.
 
 use std::ops::Range;
 
@@ -17,62 +17,73 @@ const MOST_RUNS_IN_A_FAULT: usize = 8;
 
 #[derive(Debug, PartialEq)]
 pub struct Choice {
-    pub cut: usize,
-    /// Cuts are known to have been taken until then.
+    pub snapshot: usize,
+    /// Snapshots are known to have been taken until then.
     pub until: Timestamp,
     /// The clock passed that time twice.
     pub is_in_doubt: bool,
 }
 
-/// The last of these cuts at or before a time. They are in the order of their steps. A cut's exact date always gives it.
-pub fn choose(cuts: &[Moment], time: Timestamp) -> Option<Choice> {
-    if let Some(cut) = cuts.iter().rposition(|it| it.at == time) {
-        return Some(Choice { cut, until: time, is_in_doubt: false });
+/// The last of these snapshots at or before a time. They are in the order of their steps. A snapshot's exact date
+/// always gives it.
+pub fn choose(snapshots: &[Moment], time: Timestamp) -> Option<Choice> {
+    if let Some(snapshot) = snapshots.iter().rposition(|it| it.at == time) {
+        return Some(Choice { snapshot, until: time, is_in_doubt: false });
     }
-    let cuts = redated(cuts);
-    let until =
-        |cut: usize| cuts[cut].at + cuts.get(cut + 1).unwrap_or(&cuts[cut]).age.saturating_sub(cuts[cut].age);
-    let covering =
-        runs(&cuts).into_iter().filter(|run| (cuts[run.start].at..until(run.end - 1)).contains(&time));
-    let steadiest = covering.max_by_key(|run| until(run.end - 1).duration_since(cuts[run.start].at));
-    let earlier = steadiest.unwrap_or(0..cuts.len()).filter(|cut| cuts[*cut].at <= time);
-    let cut = earlier.max_by_key(|cut| cuts[*cut].at)?;
-    let is_in_doubt = cuts.iter().enumerate().any(|(other, it)| (other <= cut) != (it.at <= time));
-    Some(Choice { cut, until: until(cut), is_in_doubt })
+    let snapshots = redated(snapshots);
+    let until = |snapshot: usize| {
+        snapshots[snapshot].at
+            + snapshots
+                .get(snapshot + 1)
+                .unwrap_or(&snapshots[snapshot])
+                .age
+                .saturating_sub(snapshots[snapshot].age)
+    };
+    let covering = runs(&snapshots)
+        .into_iter()
+        .filter(|run| (snapshots[run.start].at..until(run.end - 1)).contains(&time));
+    let steadiest = covering.max_by_key(|run| until(run.end - 1).duration_since(snapshots[run.start].at));
+    let earlier = steadiest.unwrap_or(0..snapshots.len()).filter(|snapshot| snapshots[*snapshot].at <= time);
+    let snapshot = earlier.max_by_key(|snapshot| snapshots[*snapshot].at)?;
+    let is_in_doubt = snapshots.iter().enumerate().any(|(other, it)| (other <= snapshot) != (it.at <= time));
+    Some(Choice { snapshot, until: until(snapshot), is_in_doubt })
 }
 
-fn offset(cut: &Moment) -> SignedDuration {
-    (cut.at - cut.age).as_duration()
+fn offset(snapshot: &Moment) -> SignedDuration {
+    (snapshot.at - snapshot.age).as_duration()
 }
 
 /// The stretches with one offset.
-fn runs(cuts: &[Moment]) -> Vec<Range<usize>> {
-    let steady = cuts.chunk_by(|one, next| (offset(next) - offset(one)).abs() <= JITTER);
+fn runs(snapshots: &[Moment]) -> Vec<Range<usize>> {
+    let steady = snapshots.chunk_by(|one, next| (offset(next) - offset(one)).abs() <= JITTER);
     steady.scan(0, |end, run| Some(std::mem::replace(end, *end + run.len())..*end)).collect()
 }
 
-/// Where the clock jumped away and back, the cuts between are dated by their ages.
-fn redated(cuts: &[Moment]) -> Vec<Moment> {
-    let mut cuts = cuts.to_vec();
-    while let Some(wrong) = briefest_fault(&cuts) {
-        let right = cuts[wrong.end];
-        cuts[wrong].iter_mut().for_each(|cut| cut.at = Timestamp::UNIX_EPOCH + offset(&right) + cut.age);
+/// Where the clock jumped away and back, the snapshots between are dated by their ages.
+fn redated(snapshots: &[Moment]) -> Vec<Moment> {
+    let mut snapshots = snapshots.to_vec();
+    while let Some(wrong) = briefest_fault(&snapshots) {
+        let right = snapshots[wrong.end];
+        snapshots[wrong]
+            .iter_mut()
+            .for_each(|snapshot| snapshot.at = Timestamp::UNIX_EPOCH + offset(&right) + snapshot.age);
     }
-    cuts
+    snapshots
 }
 
-fn briefest_fault(cuts: &[Moment]) -> Option<Range<usize>> {
-    let runs = runs(cuts);
+fn briefest_fault(snapshots: &[Moment]) -> Option<Range<usize>> {
+    let runs = runs(snapshots);
     let fault = |runs: &[Range<usize>]| {
         let wrong = runs[0].start..runs[runs.len() - 1].end;
-        let (before, after) = (offset(&cuts[wrong.start.checked_sub(1)?]), offset(cuts.get(wrong.end)?));
+        let (before, after) =
+            (offset(&snapshots[wrong.start.checked_sub(1)?]), offset(snapshots.get(wrong.end)?));
         let slack = (after - before).max(JITTER);
         let is_away =
-            |run: &Range<usize>| !(before - slack..=after + slack).contains(&offset(&cuts[run.start]));
+            |run: &Range<usize>| !(before - slack..=after + slack).contains(&offset(&snapshots[run.start]));
         ((-JITTER..BRIEF_OUTAGE).contains(&(after - before)) && runs.iter().all(is_away)).then_some(wrong)
     };
     let faults = (1..=MOST_RUNS_IN_A_FAULT).flat_map(|count| runs.windows(count)).filter_map(fault);
-    faults.min_by_key(|wrong| cuts[wrong.end].age.saturating_sub(cuts[wrong.start].age))
+    faults.min_by_key(|wrong| snapshots[wrong.end].age.saturating_sub(snapshots[wrong.start].age))
 }
 
 #[cfg(test)]
@@ -81,11 +92,12 @@ mod tests {
 
     use super::*;
 
-    /// Of 100 cuts, one every 2 s, by a clock that is `ahead`.
+    /// Of 100 snapshots, one every 2 s, by a clock that is `ahead`.
     fn chosen(ahead: impl Fn(i64) -> i64, time: i64) -> Option<(usize, bool)> {
         let date = |second| Timestamp::from_second(second).unwrap();
-        let cut = |n| Moment { step: 0, at: date(2 * n + ahead(n)), age: Duration::from_secs(2 * n as u64) };
-        choose(&Vec::from_iter((0..100).map(cut)), date(time)).map(|it| (it.cut, it.is_in_doubt))
+        let snapshot =
+            |n| Moment { step: 0, at: date(2 * n + ahead(n)), age: Duration::from_secs(2 * n as u64) };
+        choose(&Vec::from_iter((0..100).map(snapshot)), date(time)).map(|it| (it.snapshot, it.is_in_doubt))
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Uploads one replica's piece of a snapshot, leaving out the tables that the last one had.
+//! Uploads one replica's piece of a base, leaving out the tables that the last one had.
 
 use std::collections::HashMap;
 

@@ -5,9 +5,9 @@
 //! | `head` | The [`Head`]. No other object is ever rewritten |
 //! | `steps/N/STEP` | A [`Step`], and then its [`Notes`] |
 //! | `log/N/STEP-RANDOM` | [`Chunk`]s of one member's logs |
-//! | `tables/N/STEP-RANDOM` | Chunks of tables, a piece's list of [`Table`]s and then its digest, or a [`Snapshot`] |
-//! | `holds/STEP-RANDOM` | Nothing. That step's cut is being restored |
-//! | `holes/STEP` | Nothing. That step, its log or the snapshot that it finished was once found bad |
+//! | `tables/N/STEP-RANDOM` | Chunks of tables, a piece's list of [`Table`]s and then its digest, or a [`Base`] |
+//! | `holds/STEP-RANDOM` | Nothing. That step's consistent snapshot is being restored |
+//! | `holes/STEP` | Nothing. That step, its log or the base that it finished was once found bad |
 //!
 //! Release 0.4.0 wrote no notes, digests or holes.
 
@@ -44,14 +44,17 @@ pub struct Head {
     pub name: String,
     /// There may be later ones. They count from 1.
     pub step: u64,
-    /// A cut at this time was the same as that step's.
+    /// A snapshot at this time was the same as that step's.
     pub unchanged_at: Option<Timestamp>,
 }
 
 impl Head {
-    /// A cut, with the last time at which it is known to have held.
-    pub(crate) fn extend(&self, cut: Moment) -> Moment {
-        Moment { at: self.unchanged_at.filter(|_| self.step == cut.step).unwrap_or(cut.at), ..cut }
+    /// A snapshot, with the last time at which it is known to have held.
+    pub(crate) fn extend(&self, snapshot: Moment) -> Moment {
+        Moment {
+            at: self.unchanged_at.filter(|_| self.step == snapshot.step).unwrap_or(snapshot.at),
+            ..snapshot
+        }
     }
 }
 
@@ -88,7 +91,7 @@ pub struct Notes {
     pub lapse: Option<(u64, Lapse)>,
 }
 
-/// A time between two cuts that is far longer than usual.
+/// A time between two snapshots that is far longer than usual.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Lapse {
     pub after: Timestamp,
@@ -99,14 +102,15 @@ pub struct Lapse {
 pub struct Moment {
     pub step: u64,
     pub at: Timestamp,
-    /// For how long cuts had been stored by then. Unlike the time of day, it can't jump.
+    /// For how long snapshots had been stored by then. Unlike the time of day, it can't jump.
     pub age: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Series {
-    pub snapshot: Chunk,
-    /// Its cuts.
+    #[serde(rename = "snapshot")]
+    pub base: Chunk,
+    /// Its snapshots.
     pub first: Moment,
     pub last: Moment,
     /// No log is missing since the series before.
@@ -117,19 +121,19 @@ pub struct Series {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Snapshot {
+pub struct Base {
     pub pieces: Vec<Piece>,
     pub previous: Option<Series>,
 }
 
-impl Snapshot {
+impl Base {
     /// The first whose log it needs.
     pub(crate) fn first_step(&self) -> u64 {
         self.pieces.iter().map(|it| it.step + 1).min().unwrap_or(u64::MAX)
     }
 }
 
-/// A snapshot that is being uploaded.
+/// A base that is being uploaded.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Unfinished {
     pub request: Option<u64>,

@@ -1,7 +1,7 @@
-//! Keeps a cut from being pruned while it is restored, by this installation or any other.
+//! Keeps a consistent snapshot from being pruned while it is restored, by this installation or any other.
 //!
-//! A restore writes its hold, and then checks that no step has given the cut up. The writer gives cuts up in a step, and then
-//! lists the holds before it deletes anything. So one of the two sees the other.
+//! A restore writes its hold, and then checks that no step has given the snapshot up. The writer gives snapshots up in
+//! a step, and then lists the holds before it deletes anything. So one of the two sees the other.
 
 use object_store::PutMode;
 
@@ -11,12 +11,12 @@ use crate::format::{HOLDS, step_in};
 use crate::newest::Newest;
 
 impl Archive {
-    /// `id` tells the restores of one cut apart.
+    /// `id` tells the restores of one snapshot apart.
     pub async fn hold(&self, step: u64, id: u64) -> Result<()> {
         self.put(&path(step, id), Vec::new(), PutMode::Overwrite).await
     }
 
-    /// Whether no step has given this cut up.
+    /// Whether no step has given this snapshot up.
     pub async fn still_keeps(&self, step: u64) -> Result<bool> {
         Ok(Newest::read(self).await?.last.first_series <= step)
     }

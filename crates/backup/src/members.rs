@@ -1,4 +1,4 @@
-//! Calls to a cluster's members, and the two that go to all of them: a look at their logs, and a cut.
+//! Calls to a cluster's members, and the two that go to all of them: a look at their logs, and a consistent snapshot.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ebb_net::{Channel, Endpoint, FrameReader, FrameWriter, Stream};
-use ebb_protocol::backup::{Cutter, Hold, KeptLog, ShardCut, cover_all};
+use ebb_protocol::backup::{Hold, KeptLog, ShardSnapshot, SnapshotTaker, cover_all};
 use ebb_protocol::{MemberId, ShardId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -25,16 +25,16 @@ const GRACE: Duration = Duration::from_millis(10);
 const HOLD_LIMITS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(500));
 /// After each hold, so that a distant primary can't stall the others for more than a tenth of the time.
 const REST_IN_HOLDS: u32 = 9;
-const CUT_ATTEMPTS: u32 = 4;
-/// A void cut is most often due to changes of primary. In a lull, those under way are over by then.
+const SNAPSHOT_ATTEMPTS: u32 = 4;
+/// A void snapshot is most often due to changes of primary. In a lull, those under way are over by then.
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// What a backup asks of a cluster.
 pub trait Replicas: Clone + Send + Sync + 'static {
-    fn cut_for_backup(
+    fn snapshot_for_backup(
         &self,
         keep: impl Fn(MemberId) -> Keep + Send + Sync,
-    ) -> impl Future<Output = (Logs, Option<Cut>)> + Send;
+    ) -> impl Future<Output = (Logs, Option<Snapshot>)> + Send;
 
     /// For long work. It is given up as soon as the member stops answering on another connection.
     fn call_while_alive(
@@ -50,7 +50,7 @@ pub struct Members {
     endpoint: Endpoint,
     known: Arc<Mutex<BTreeMap<MemberId, Known>>>,
     rests_until: watch::Sender<Instant>,
-    /// How far the members' clocks were ahead of this one at the last cut.
+    /// How far the members' clocks were ahead of this one at the last snapshot.
     ahead: watch::Sender<SignedDuration>,
     /// Whether the coordinators should be asked for one.
     pub wants_lull: watch::Sender<bool>,
@@ -78,15 +78,15 @@ pub struct Logs {
     pub led_after: Option<Duration>,
 }
 
-pub struct Cut {
+pub struct Snapshot {
     pub at: Timestamp,
-    pub shards: Vec<ShardCut>,
-    /// The connections on which the cut was confirmed.
+    pub shards: Vec<ShardSnapshot>,
+    /// The connections on which the snapshot was confirmed.
     pub connections: Vec<Connection>,
 }
 
 impl Logs {
-    pub fn why_no_cut(&self) -> Error {
+    pub fn why_no_snapshot(&self) -> Error {
         match (self.led_after, self.silent.first()) {
             (None, Some((member, _))) => {
                 at(*member, "it doesn't answer the operator, and some shard has no primary that does")
@@ -142,7 +142,7 @@ impl Members {
         }
     }
 
-    /// By the clocks that date cuts.
+    /// By the clocks that date snapshots.
     pub fn now(&self) -> Timestamp {
         Timestamp::now() + *self.ahead.borrow()
     }
@@ -254,11 +254,11 @@ impl Members {
     }
 
     /// Nobody is held unless every primary has just answered, so a member that hangs doesn't stall the others.
-    pub(crate) async fn look_and_cut(
+    pub(crate) async fn look_and_snapshot(
         &self,
         keep: impl Fn(MemberId) -> Option<Keep>,
         is_for_export: bool,
-    ) -> (Logs, Option<Cut>) {
+    ) -> (Logs, Option<Snapshot>) {
         let mut attempt = 1;
         loop {
             let rested = *self.rests_until.borrow();
@@ -268,41 +268,42 @@ impl Members {
                 sleep(RETRY_AFTER * (attempt - 1)).await;
             }
             let logs = self.logs(&keep).await;
-            let mut cut = self.cut(&logs, is_for_export).await;
-            if let Some(cut) = cut.as_mut().filter(|_| !is_for_export) {
-                cut.connections.drain(..).for_each(|connection| self.put_back(connection));
+            let mut snapshot = self.snapshot(&logs, is_for_export).await;
+            if let Some(snapshot) = snapshot.as_mut().filter(|_| !is_for_export) {
+                snapshot.connections.drain(..).for_each(|connection| self.put_back(connection));
             }
-            if cut.is_some() || attempt == CUT_ATTEMPTS {
+            if snapshot.is_some() || attempt == SNAPSHOT_ATTEMPTS {
                 self.wants_lull.send_if_modified(std::mem::take);
-                return (logs, cut);
+                return (logs, snapshot);
             }
             attempt += 1;
         }
     }
 
     /// Each of its connections then answers [`Ask::Rows`].
-    pub async fn cut_for_export(&self) -> Option<Cut> {
-        let mut cut = self.look_and_cut(|_| None, true).await.1?;
+    pub async fn snapshot_for_export(&self) -> Option<Snapshot> {
+        let mut snapshot = self.look_and_snapshot(|_| None, true).await.1?;
         // A member whose hold came late may have taken a shard over, and would give its keys a second time.
-        cut.connections.retain(|it| cut.shards.iter().any(|shard| shard.primary == it.member));
-        Some(cut)
+        snapshot.connections.retain(|it| snapshot.shards.iter().any(|shard| shard.primary == it.member));
+        Some(snapshot)
     }
 
-    async fn cut(&self, logs: &Logs, is_for_export: bool) -> Option<Cut> {
+    async fn snapshot(&self, logs: &Logs, is_for_export: bool) -> Option<Snapshot> {
         let limit =
             (4 * logs.led_after.filter(|it| *it < HOLD_LIMITS.1)?).clamp(HOLD_LIMITS.0, HOLD_LIMITS.1);
-        let (began, hold) = (Instant::now(), Ask::Hold(Hold { cut: rand::random(), limit, is_for_export }));
+        let (began, hold) =
+            (Instant::now(), Ask::Hold(Hold { snapshot: rand::random(), limit, is_for_export }));
         let mut holding = FuturesUnordered::new();
         logs.by_member.keys().for_each(|member| holding.push(self.start_call(*member, &hold)));
         let release =
             |mut connection: Connection| async move { (connection.call(&Ask::Release).await, connection) };
         // These do nothing until they are polled.
-        let (mut cutter, mut releasing) = (Cutter::default(), FuturesUnordered::new());
-        while !cutter.is_released() {
+        let (mut taker, mut releasing) = (SnapshotTaker::default(), FuturesUnordered::new());
+        while !taker.is_released() {
             let held = timeout_at(began + limit, holding.next()).await;
             self.rests_until.send_replace(Instant::now() + REST_IN_HOLDS * began.elapsed().min(limit));
             if let Ok((connection, Answer::Held(slots))) = held.ok()?? {
-                cutter.held(connection.member, slots);
+                taker.held(connection.member, slots);
                 releasing.push(release(connection));
             }
         }
@@ -314,7 +315,7 @@ impl Members {
                     Some(late) = holding.next() => releasing.extend(late.map(|(connection, _)| release(connection))),
                     answer = releasing.next() => if let (Ok(Answer::Confirmed(shards)), connection) = answer? {
                         connections.push(connection);
-                        if let Some(shards) = cutter.confirmed(shards) {
+                        if let Some(shards) = taker.confirmed(shards) {
                             return Some(shards);
                         }
                     },
@@ -323,13 +324,16 @@ impl Members {
         };
         let shards = timeout(ANSWER_WITHIN, confirm).await.ok()??;
         let at = if is_for_export { own } else { self.date(own, instant).await };
-        Some(Cut { at, shards, connections })
+        Some(Snapshot { at, shards, connections })
     }
 }
 
 impl Replicas for Members {
-    async fn cut_for_backup(&self, keep: impl Fn(MemberId) -> Keep + Send + Sync) -> (Logs, Option<Cut>) {
-        self.look_and_cut(|member| Some(keep(member)), false).await
+    async fn snapshot_for_backup(
+        &self,
+        keep: impl Fn(MemberId) -> Keep + Send + Sync,
+    ) -> (Logs, Option<Snapshot>) {
+        self.look_and_snapshot(|member| Some(keep(member)), false).await
     }
 
     async fn call_while_alive(&self, member: MemberId, ask: Ask, patience: Duration) -> Result<Answer> {

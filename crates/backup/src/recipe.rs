@@ -10,11 +10,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::archive::CALLS_AT_ONCE;
 use crate::catalog::chunks_of;
 use crate::error::Result;
-use crate::format::{self, Chunk, Moment, Piece, STEPS, Snapshot, Step};
+use crate::format::{self, Base, Chunk, Moment, Piece, STEPS, Step};
 use crate::wire::Source;
 use crate::{Archive, Prefetch};
 
-/// A cut of format 1 doesn't say how far its shards' clocks lagged the time of day, which was by this much at most.
+/// A consistent snapshot of format 1 doesn't say how far its shards' clocks lagged the time of day, which was by this
+/// much at most.
 const UNNOTED_LAG_MILLIS: i64 = 1500;
 
 /// What to load for some of a new cluster's shards.
@@ -31,13 +32,13 @@ impl Recipe {
     pub async fn read(archive: Archive, source: Source, wanted: Vec<Slots>) -> Result<Self> {
         let Step { newest, mut clocks, moment, notes, .. } =
             archive.step(source.cluster, source.step).await?;
-        // Release 0.4.0 left jumps of the time of day out of its cuts.
+        // Release 0.4.0 left jumps of the time of day out of its snapshots.
         for (_, clock) in clocks.iter_mut().filter(|_| notes.is_none()) {
             *clock = clock.current_at(moment.at.as_millisecond());
         }
         let series = newest.filter(|_| cover_all(clocks.iter().map(|(slots, _)| slots)));
         let series = series.ok_or_else(|| archive.damaged(format::path(STEPS, source.step)))?;
-        let pieces = archive.value::<Snapshot>(&series.snapshot).await?.pieces;
+        let pieces = archive.value::<Base>(&series.base).await?.pieces;
         let is_wanted = |slots: &Slots| wanted.iter().any(|it| overlap(it, slots));
         let own = Vec::from_iter(pieces.iter().filter(|piece| is_wanted(&piece.slots)).cloned());
         let first = own.iter().map(|piece| piece.step + 1).min().unwrap_or(u64::MAX);

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use crate::Archive;
 use crate::archive::CALLS_AT_ONCE;
 use crate::error::Result;
-use crate::format::{HOLES, Kind, Moment, STEPS, STEPS_IN_A_FOLDER, Series, Snapshot, Table, step_in};
+use crate::format::{Base, HOLES, Kind, Moment, STEPS, STEPS_IN_A_FOLDER, Series, Table, step_in};
 
 /// How many of these, oldest first, may go. One is needed until the next has reached the age, by both clocks.
 pub fn outlived(series: &[Series], now: Moment, keep: Duration) -> usize {
@@ -19,11 +19,11 @@ pub fn outlived(series: &[Series], now: Moment, keep: Duration) -> usize {
     series.iter().skip(1).take_while(|next| is_old(next.first)).count()
 }
 
-/// A snapshot shares tables only with the one before, so no later one has an old table that the oldest lacks.
+/// A base shares tables only with the one before, so no later one has an old table that the oldest lacks.
 pub async fn sweep(archive: Archive, oldest: Series, first_step: u64) -> Result<()> {
     archive.check_none_held_before(oldest.first.step).await?;
-    let mut needed = HashSet::from([oldest.snapshot.object.to_string()]);
-    for piece in archive.value::<Snapshot>(&oldest.snapshot).await?.pieces {
+    let mut needed = HashSet::from([oldest.base.object.to_string()]);
+    for piece in archive.value::<Base>(&oldest.base).await?.pieces {
         let tables: Vec<Table> = archive.value(&piece.tables).await?;
         let chunks = tables.iter().flat_map(|table| &table.chunks).chain([&piece.tables]);
         needed.extend(chunks.map(|chunk| chunk.object.to_string()));
@@ -68,7 +68,7 @@ mod tests {
         };
         let object = Name { kind: Kind::Tables, step: 0, random: 0 };
         let series = [0, 100, 200].map(|time| Series {
-            snapshot: Chunk { object, offset: 0, bytes: 0, hash: 0, slots: 0..0 },
+            base: Chunk { object, offset: 0, bytes: 0, hash: 0, slots: 0..0 },
             first: moment(time, time as u64),
             last: moment(time + 10, time as u64 + 10),
             follows_on: true,

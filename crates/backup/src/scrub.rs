@@ -1,4 +1,4 @@
-//! Checks that the store still has what the newest cut needs, since every later cut would need it too.
+//! Checks that the store still has what the newest consistent snapshot needs, since every later snapshot would need it too.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::Archive;
 use crate::catalog::chunks_of;
 use crate::error::{Error, Result};
-use crate::format::{Chunk, HOLES, Series, Snapshot, Step, step_in};
+use crate::format::{Base, Chunk, HOLES, Series, Step, step_in};
 
 const REST: Duration = Duration::from_secs(10);
 const PAUSE_FOR_AN_OBJECT: Duration = Duration::from_millis(100);
@@ -44,11 +44,11 @@ pub async fn first_hole(archive: Archive, series: Series, last: watch::Receiver<
         loop {
             sleep(REST).await;
             let tables = async {
-                let snapshot = archive.value::<Snapshot>(&series.snapshot).await?;
-                for piece in &snapshot.pieces {
+                let base = archive.value::<Base>(&series.base).await?;
+                for piece in &base.pieces {
                     check_slowly(&archive, chunks_of(&archive, piece).await?).await?;
                 }
-                Ok(snapshot.first_step())
+                Ok(base.first_step())
             };
             for number in tables.await.map_err(|error| (series.first.step, error))?..=newest() {
                 let check = async { check_slowly(&archive, archive.step(cluster, number).await?.log).await };

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::error::{Error, Result};
 use crate::format::Step;
-use crate::members::{Cut, Logs};
+use crate::members::{Logs, Snapshot};
 use crate::wire::{Answer, Ask, Shipment, Shipped};
 use crate::{Archive, Replicas};
 
@@ -64,17 +64,17 @@ pub struct Shortfall {
     pub failure: Option<Error>,
 }
 
-/// Brings a step up to the cut, or without one to what the primaries have committed.
+/// Brings a step up to the consistent snapshot, or without one to what the primaries have committed.
 pub async fn ship(
     archive: &Archive,
     members: &impl Replicas,
     step: &mut Step,
     logs: &Logs,
-    cut: Option<&Cut>,
+    snapshot: Option<&Snapshot>,
     cut_off: &mut CutOff,
 ) -> Shortfall {
     cut_off.0.retain(|_, (_, trials)| trials.try_join_next().is_none());
-    let (goals, holders) = (goals(logs, cut), logs.by_shard());
+    let (goals, holders) = (goals(logs, snapshot), logs.by_shard());
     let (mut shortfall, mut lacking, mut failed) = (Shortfall::default(), BTreeSet::new(), BTreeSet::new());
     let mut rounds = 0;
     while rounds < ROUNDS {
@@ -129,11 +129,11 @@ pub async fn ship(
 }
 
 /// No two of them overlap, though a deposed primary may claim a shard.
-fn goals(logs: &Logs, cut: Option<&Cut>) -> Vec<Goal> {
+fn goals(logs: &Logs, snapshot: Option<&Snapshot>) -> Vec<Goal> {
     let goal =
         |primary, shard, slots: &Slots, through| Goal { primary, shard, slots: slots.clone(), through };
-    if let Some(cut) = cut {
-        return cut
+    if let Some(snapshot) = snapshot {
+        return snapshot
             .shards
             .iter()
             .map(|it| goal(it.primary, it.shard, &it.slots, it.entry.position.index))

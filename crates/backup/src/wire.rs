@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use ebb_protocol::backup::{Hold, KeptLog, ShardCut, Slots};
+use ebb_protocol::backup::{Hold, KeptLog, ShardSnapshot, Slots};
 use ebb_protocol::log::EntryId;
 use ebb_protocol::{ClusterId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,7 @@ pub enum Answer {
     Logs(Vec<KeptLog>),
     Done,
     Held(Vec<Slots>),
-    Confirmed(Vec<ShardCut>),
+    Confirmed(Vec<ShardSnapshot>),
     Shipped(Vec<Shipped>),
     Uploaded(Piece),
     Restoring(Vec<Restoring>),

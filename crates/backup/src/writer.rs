@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ebb_protocol::backup::{ShardCut, overlap};
+use ebb_protocol::backup::{ShardSnapshot, overlap};
 use ebb_protocol::comparison::Mismatches;
 use ebb_protocol::log::EntryId;
 use ebb_protocol::recovery::predates_recovery;
@@ -15,20 +15,20 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use crate::bases::{Sources, Uploads};
 use crate::error::{Error, Result};
 use crate::format::{
-    self, HEAD, Head, Kind, Lapse, Moment, Notes, Piece, STEPS, Series, Snapshot, Step, Unfinished,
+    self, Base, HEAD, Head, Kind, Lapse, Moment, Notes, Piece, STEPS, Series, Step, Unfinished,
 };
-use crate::members::{Cut, Logs};
+use crate::members::{Logs, Snapshot};
 use crate::shipping::{self, CutOff, Shortfall};
-use crate::snapshots::{Sources, Uploads};
 use crate::wire::Keep;
 use crate::{Archive, Catalog, Claim, Members, Packer, Replicas, retention, scrub};
 
 /// How long to wait for a silent member, which may have entries that the others lack.
 const STRANDED_FOR: Duration = Duration::from_secs(30);
 
-/// A longer time between two stored cuts was an outage, and doesn't count towards `keep`.
+/// A longer time between two stored consistent snapshots was an outage, and doesn't count towards `keep`.
 const LONGEST_STEP: Duration = Duration::from_secs(5);
 const SHORTEST_LAPSE: Duration = Duration::from_secs(10);
 const PRUNE_AGAIN_AFTER: Duration = Duration::from_secs(10);
@@ -72,9 +72,9 @@ pub struct Writer<M = Members> {
     pub findings: Vec<String>,
     cut_off: CutOff,
     last: watch::Sender<Step>,
-    /// The archive's age at the last cut that was stored, or when this writer began.
+    /// The archive's age at the last snapshot that was stored, or when this writer began.
     aged: (Duration, Instant),
-    /// Of the newest snapshot.
+    /// Of the newest base.
     pieces: Vec<Piece>,
     /// Oldest first. Empty until they have been read.
     series: Vec<Series>,
@@ -97,9 +97,9 @@ impl<M: Replicas> Writer<M> {
         archive.sync().await?;
         let mut pieces = Vec::new();
         if let Some(newest) = &last.newest {
-            match archive.value::<Snapshot>(&newest.snapshot).await {
+            match archive.value::<Base>(&newest.base).await {
                 Err(Error::Missing(_) | Error::Damaged(_)) => last.is_unbroken = false,
-                snapshot => pieces = snapshot?.pieces,
+                base => pieces = base?.pieces,
             }
         }
         Ok(Self {
@@ -130,12 +130,12 @@ impl<M: Replicas> Writer<M> {
         self.last.borrow().newest.as_ref().map(|series| self.head.extend(series.last).at)
     }
 
-    /// Whether it has had a first cut.
+    /// Whether it has had a first snapshot.
     pub fn has_begun(&self) -> bool {
         self.uploads.is_some() || self.last.borrow().is_unbroken
     }
 
-    /// Of the slots, while a snapshot is being uploaded.
+    /// Of the slots, while a base is being uploaded.
     pub fn uploaded_percent(&self) -> Option<u8> {
         let pieces = &self.uploads.as_ref()?.unfinished.pieces;
         Some((100 * pieces.iter().map(|piece| piece.slots.len()).sum::<usize>() / SLOTS) as u8)
@@ -145,13 +145,13 @@ impl<M: Replicas> Writer<M> {
         self.last.borrow().request == request
     }
 
-    /// Whether a gap is open: there has been a snapshot, but no log leads on from it.
+    /// Whether a gap is open: there has been a base, but no log leads on from it.
     pub fn is_broken(&self) -> bool {
         let last = self.last.borrow();
         last.newest.is_some() && !last.is_unbroken
     }
 
-    /// What fails, though cuts may go on.
+    /// What fails, though snapshots may go on.
     pub fn neglect(&self) -> Option<String> {
         let upload = self.uploads.iter().flat_map(|it| it.failed.values()).next();
         let upload = upload.map(|error| format!("can't upload new tables: {error}"));
@@ -165,7 +165,7 @@ impl<M: Replicas> Writer<M> {
         (last.moment.step > 0).then_some(last.lineage)
     }
 
-    /// Returns when a step would finish a snapshot.
+    /// Returns when a step would finish a base.
     pub async fn uploaded(&mut self) {
         match &mut self.uploads {
             Some(uploads) => uploads.last_piece().await,
@@ -188,9 +188,9 @@ impl<M: Replicas> Writer<M> {
             self.unnoted_hole = None;
         }
         let last = self.last.borrow().clone();
-        let (logs, cut) = self.members.cut_for_backup(|member| self.keep(&last, member)).await;
-        let at = cut.as_ref().map_or_else(Timestamp::now, |cut| cut.at);
-        let (now, no_cut) = (Instant::now(), cut.is_none().then(|| logs.why_no_cut()));
+        let (logs, snapshot) = self.members.snapshot_for_backup(|member| self.keep(&last, member)).await;
+        let at = snapshot.as_ref().map_or_else(Timestamp::now, |snapshot| snapshot.at);
+        let (now, no_snapshot) = (Instant::now(), snapshot.is_none().then(|| logs.why_no_snapshot()));
         let moment = Moment { step: last.moment.step + 1, at, age: self.aged.0.max(last.moment.age) };
         let mut step = Step {
             lineage: self.lineage,
@@ -203,43 +203,50 @@ impl<M: Replicas> Writer<M> {
         if !step.is_unbroken && self.uploads.is_none() {
             step.ends = Default::default();
         }
-        let shortfall =
-            shipping::ship(&self.archive, &self.members, &mut step, &logs, cut.as_ref(), &mut self.cut_off)
-                .await;
+        let shortfall = shipping::ship(
+            &self.archive,
+            &self.members,
+            &mut step,
+            &logs,
+            snapshot.as_ref(),
+            &mut self.cut_off,
+        )
+        .await;
         self.logs = logs;
         self.findings.extend(self.uploads.iter_mut().flat_map(Uploads::collect));
-        cut.iter().for_each(|cut| self.skip_gaps(&mut step, cut, &shortfall));
-        let cut = cut.filter(|cut| cut.shards.iter().all(|shard| has_reached(&step, shard)));
+        snapshot.iter().for_each(|snapshot| self.skip_gaps(&mut step, snapshot, &shortfall));
+        let snapshot =
+            snapshot.filter(|snapshot| snapshot.shards.iter().all(|shard| has_reached(&step, shard)));
         if let Some(newest) = &mut step.newest {
             newest.own_bytes += step.log.iter().map(|chunk| chunk.bytes).sum::<u64>();
         }
-        if cut.is_some() && step.is_unbroken {
+        if snapshot.is_some() && step.is_unbroken {
             step.moment.age = self.aged.0 + (now - self.aged.1).min(LONGEST_STEP);
         }
-        let finished = match &cut {
-            Some(cut) => self.note_cut(&mut step, cut, wish).await?,
+        let finished = match &snapshot {
+            Some(snapshot) => self.note_snapshot(&mut step, snapshot, wish).await?,
             None => None,
         };
         let uploads = self.uploads.as_ref().filter(|_| finished.is_none());
         step.unfinished = uploads
             .map(|it| it.unfinished.clone())
-            .or_else(|| due_snapshot(&step, wish, finished.is_none() && self.has_odd_piece()));
+            .or_else(|| due_base(&step, wish, finished.is_none() && self.has_odd_piece()));
         step.notes = Some(self.notes(&step));
         let (age, is_restorable) = (step.moment.age, !step.clocks.is_empty());
         let prunes = is_restorable && self.unpruned.iter().all(|(_, at)| at.elapsed() >= PRUNE_AGAIN_AFTER);
         let expired = if prunes { Some(self.expire(&mut step, wish, may_prune).await) } else { None };
 
-        let is_level = cut.is_some() || self.has_all_commits(&step);
+        let is_level = snapshot.is_some() || self.has_all_commits(&step);
         let is_same = (&step.ends, step.first_series, step.lineage, &step.spec)
             == (&last.ends, last.first_series, last.lineage, &last.spec)
             && step.unfinished.is_none()
             && finished.is_none();
         self.check_head().await?;
         // A writer that gets nothing from the members may be deposed, or a copy, so it leaves no trace.
-        let has_news = cut.is_some() || (step.ends != last.ends && step.ends != Default::default());
+        let has_news = snapshot.is_some() || (step.ends != last.ends && step.ends != Default::default());
         if has_news && (!is_same || last.clocks.is_empty()) {
             self.commit(step, finished).await?;
-        } else if cut.is_some() {
+        } else if snapshot.is_some() {
             self.write_head(Some(at)).await?;
         }
         if is_restorable {
@@ -258,7 +265,7 @@ impl<M: Replicas> Writer<M> {
             };
             uploads.order(&self.archive, &self.members, sources, &self.last);
         }
-        Ok(Stepped { is_level, failure: failure.or(no_cut) })
+        Ok(Stepped { is_level, failure: failure.or(no_snapshot) })
     }
 
     fn notes(&self, step: &Step) -> Notes {
@@ -270,7 +277,7 @@ impl<M: Replicas> Writer<M> {
         }
     }
 
-    /// Whether the newest snapshot has tables of a replica that a comparison has named.
+    /// Whether the newest base has tables of a replica that a comparison has named.
     fn has_odd_piece(&self) -> bool {
         let mut named =
             self.logs.all().filter_map(|(_, log)| Some((log, self.observed.odd.get(&log.shard)?)));
@@ -306,13 +313,14 @@ impl<M: Replicas> Writer<M> {
             })
     }
 
-    /// Starts again from the cut wherever no log leads to it.
-    fn skip_gaps(&mut self, step: &mut Step, cut: &Cut, shortfall: &Shortfall) {
+    /// Starts again from the snapshot wherever no log leads to it.
+    fn skip_gaps(&mut self, step: &mut Step, snapshot: &Snapshot, shortfall: &Shortfall) {
         let earlier = std::mem::take(&mut self.stranded);
-        for shard in &cut.shards {
+        for shard in &snapshot.shards {
             let is_gap = match step.ends.of(&shard.slots) {
                 Some(end) if shortfall.stranded.contains(&shard.shard) => {
-                    // The look at the logs came before the cut, so only a second one shows that nobody has the entries.
+                    // The look at the logs came before the snapshot, so only a second one shows that nobody has the
+                    // entries.
                     let since =
                         earlier.get(&shard.shard).filter(|(then, _)| *then == end).map(|(_, since)| *since);
                     self.stranded.insert(shard.shard, (end, since.unwrap_or_else(Instant::now)));
@@ -332,31 +340,36 @@ impl<M: Replicas> Writer<M> {
         }
     }
 
-    /// For a step that has reached its cut. Returns the pieces of the snapshot that this finishes.
-    async fn note_cut(&mut self, step: &mut Step, cut: &Cut, wish: &Wish) -> Result<Option<Vec<Piece>>> {
+    /// For a step that has reached its snapshot. Returns the pieces of the base that this finishes.
+    async fn note_snapshot(
+        &mut self,
+        step: &mut Step,
+        snapshot: &Snapshot,
+        wish: &Wish,
+    ) -> Result<Option<Vec<Piece>>> {
         let mut finished = None;
         if let Some(uploads) = &mut self.uploads
-            && uploads.lead_to(&cut.shards)
+            && uploads.lead_to(&snapshot.shards)
         {
             let Unfinished { request, pieces } = uploads.unfinished.clone();
             let previous = step.newest.take().map(|it| Series { last: self.head.extend(it.last), ..it });
-            let snapshot = Snapshot { pieces, previous };
+            let base = Base { pieces, previous };
             let mut packer = Packer::new(&self.archive, Kind::Tables, step.moment.step);
             step.newest = Some(Series {
-                snapshot: packer.add_value(&snapshot).await?,
+                base: packer.add_value(&base).await?,
                 first: step.moment,
                 last: step.moment,
                 follows_on: std::mem::replace(&mut step.is_unbroken, true),
-                shared_bytes: snapshot.pieces.iter().map(|piece| piece.shared_bytes).sum(),
-                own_bytes: snapshot.pieces.iter().map(|piece| piece.own_bytes).sum(),
+                shared_bytes: base.pieces.iter().map(|piece| piece.shared_bytes).sum(),
+                own_bytes: base.pieces.iter().map(|piece| piece.own_bytes).sum(),
             });
             packer.finish().await?;
-            (step.request, finished) = (request.unwrap_or(step.request), Some(snapshot.pieces));
+            (step.request, finished) = (request.unwrap_or(step.request), Some(base.pieces));
         }
         if let Some(newest) = step.newest.as_mut().filter(|_| step.is_unbroken) {
             newest.last = step.moment;
-            step.clocks = cut.shards.iter().map(|it| (it.slots.clone(), it.time)).collect();
-            // No cut will be taken between this backup and the next.
+            step.clocks = snapshot.shards.iter().map(|it| (it.slots.clone(), it.time)).collect();
+            // No snapshot will be taken between this backup and the next.
             step.is_unbroken = wish.schedule.is_some() || finished.is_none();
         }
         Ok(finished)
@@ -400,7 +413,7 @@ impl<M: Replicas> Writer<M> {
         }
         if let going @ 1.. = retention::outlived(&self.series, step.moment, keep) {
             let oldest = &self.series[going];
-            let pieces = self.archive.value::<Snapshot>(&oldest.snapshot).await?.pieces;
+            let pieces = self.archive.value::<Base>(&oldest.base).await?.pieces;
             self.archive.check_none_held_before(oldest.first.step).await?;
             if !may_prune.await {
                 return Err(Error::Cluster("the orchestrator hasn't confirmed `keep`".into()));
@@ -428,12 +441,14 @@ impl<M: Replicas> Writer<M> {
     }
 }
 
-fn has_reached(step: &Step, cut: &ShardCut) -> bool {
-    let end = step.ends.of(&cut.slots);
-    end.is_some_and(|end| end.position == cut.entry.position && !end.checksum.contradicts(cut.entry.checksum))
+fn has_reached(step: &Step, snapshot: &ShardSnapshot) -> bool {
+    let end = step.ends.of(&snapshot.slots);
+    end.is_some_and(|end| {
+        end.position == snapshot.entry.position && !end.checksum.contradicts(snapshot.entry.checksum)
+    })
 }
 
-fn due_snapshot(step: &Step, wish: &Wish, is_suspect: bool) -> Option<Unfinished> {
+fn due_base(step: &Step, wish: &Wish, is_suspect: bool) -> Option<Unfinished> {
     let request = wish.request.filter(|request| *request != step.request);
     let is_old = |Series { first, .. }: &Series, every| {
         step.moment.age.saturating_sub(first.age).max(step.moment.at.duration_since(first.at).unsigned_abs())

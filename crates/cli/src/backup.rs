@@ -23,7 +23,7 @@ use crate::{outcome, view};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
-/// A restore that can't hold its cut needs this much of `keep` to be left.
+/// A restore that can't hold its consistent snapshot needs this much of `keep` to be left.
 const UNHELD_RESTORE_TAKES: Duration = Duration::from_hours(12);
 /// A writer that runs rewrites the head within this time.
 const WRITER_SHOWS_WITHIN: Duration = Duration::from_secs(6);
@@ -93,12 +93,12 @@ async fn catalog(archive: &Archive) -> Result<Option<Catalog>> {
     Ok(if archive.is_unused().await? { None } else { Some(Catalog::read(archive).await?) })
 }
 
-/// A time without cuts ends a row. A span's size is in its last.
+/// A time without snapshots ends a row. A span's size is in its last.
 fn table(spans: &[Span]) -> String {
     let mut rows = Vec::new();
     for span in spans {
-        let starts = [span.earliest].into_iter().chain(span.without_cuts.iter().map(|it| it.until));
-        let ends = span.without_cuts.iter().map(|it| (it.after, "-".into()));
+        let starts = [span.earliest].into_iter().chain(span.without_snapshots.iter().map(|it| it.until));
+        let ends = span.without_snapshots.iter().map(|it| (it.after, "-".into()));
         for (start, (end, size)) in starts.zip(ends.chain([(span.latest, bytes(span.bytes))])) {
             rows.push([span.cluster.clone(), start.to_string(), end.to_string(), size]);
         }
@@ -184,7 +184,7 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
     };
     let archive = open(&from).await?;
     let catalog = catalog(&archive).await?.ok_or_else(nothing)?;
-    let Found { cut, spec, bytes, doubt } = catalog.find(at).await?.ok_or_else(nothing)?;
+    let Found { snapshot, spec, bytes, doubt } = catalog.find(at).await?.ok_or_else(nothing)?;
     doubt.iter().for_each(|doubt| output::note(&format!("warning: {doubt}")));
     let hosts = client.hosts().await?;
     let zones =
@@ -197,16 +197,16 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
     let mut manifest = Box::new(Manifest::new(name, fitted(spec, members, zones as u32, bytes)));
     manifest.metadata.labels = labels;
     archive.sync().await?;
-    let hold = if mode.dry_run { None } else { hold(&archive, &catalog, cut).await? };
+    let hold = if mode.dry_run { None } else { hold(&archive, &catalog, snapshot).await? };
     let restore = Restore {
         from: from.clone(),
         cluster: catalog.head.cluster,
-        step: cut.step,
-        at: cut.at,
+        step: snapshot.step,
+        at: snapshot.at,
         hold,
         bytes,
     };
-    let outcome = match archive.still_keeps(cut.step).await {
+    let outcome = match archive.still_keeps(snapshot.step).await {
         Ok(true) => client.command(Command::Restore { manifest, restore, users }, mode.dry_run).await,
         Ok(false) => Err(nothing()),
         Err(error) => Err(Error::failed(error.to_string())),
@@ -214,7 +214,7 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
     // With no answer, it may have been accepted.
     if let Some(hold) = hold.filter(|_| outcome.as_ref().is_err_and(|it| it.kind != ErrorKind::Unreachable)) {
         archive
-            .release(cut.step, hold)
+            .release(snapshot.step, hold)
             .await
             .unwrap_or_else(|error| output::note(&format!("warning: {error}")));
     }
@@ -223,12 +223,12 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
     outcome::show(outcome, format)
 }
 
-/// Keeps the cut from being pruned. A store that may only be read will do, unless the cut is about to go.
-async fn hold(archive: &Archive, catalog: &Catalog, cut: Moment) -> Result<Option<u64>> {
+/// Keeps the snapshot from being pruned. A store that may only be read will do, unless the snapshot is about to go.
+async fn hold(archive: &Archive, catalog: &Catalog, snapshot: Moment) -> Result<Option<u64>> {
     let id = rand::random_range(1..1 << 53);
-    let Err(error) = archive.hold(cut.step, id).await else { return Ok(Some(id)) };
+    let Err(error) = archive.hold(snapshot.step, id).await else { return Ok(Some(id)) };
     let keep = parse_settings(&catalog.last.spec)?.spec.backup.map(|it| it.keep.0);
-    if keep.is_some_and(|keep| catalog.life_left(cut, keep) < UNHELD_RESTORE_TAKES) {
+    if keep.is_some_and(|keep| catalog.life_left(snapshot, keep) < UNHELD_RESTORE_TAKES) {
         tokio::time::sleep(WRITER_SHOWS_WITHIN).await;
         if archive.head().await.is_ok_and(|head| head != catalog.head) {
             return Err(Error::refused(format!(

@@ -74,7 +74,7 @@ fn a_backup_goes_through_a_split_a_growth_and_a_restart_and_restores_each_instan
     let early = export(&ebb, "db");
     assert_eq!((early.len(), early["lasting"].join(" ")), (202, "1 PXAT 4102444800000".into()));
     db.call(&["SET", "brief", "1", "EX", "5"]).unwrap();
-    let early_cut = backed_up(&ebb);
+    let early_snapshot = backed_up(&ebb);
 
     ebb.apply("db", &spec("members: 6, shards: 24"));
     set(&mut db, 100..300, |key| format!("second{key}"));
@@ -93,7 +93,7 @@ fn a_backup_goes_through_a_split_a_growth_and_a_restart_and_restores_each_instan
     other.ok(&format!("backup verify {url}"));
     other.ok("up --hosts x=1,y=1,z=1");
     other.fails(3, &format!("restore none --from {url} --at 2001-01-01T00:00:00Z"));
-    restore(&other, "early", &format!("{url} --at {early_cut} --members 4"));
+    restore(&other, "early", &format!("{url} --at {early_snapshot} --members 4"));
     restore(&other, "late", &url);
     assert_eq!([export(&other, "early"), export(&other, "late")], [early, late]);
     let repeat = client(&other, "late").call(&["ONCE", "count", "paid", "INCR", "count"]).unwrap();
@@ -203,7 +203,7 @@ fn old_backups_go_and_an_emptied_place_is_filled_again_on_an_admins_word() {
 }
 
 #[test]
-fn a_restore_holds_its_cut_until_it_ends_or_is_destroyed() {
+fn a_restore_holds_its_snapshot_until_it_ends_or_is_destroyed() {
     let (ebb, (folder, url)) = (Ebb::with_three_members(2), place());
     set(&mut client(&ebb, "db"), 0..100, |key| noise(key, 1000));
     ebb.ok(&format!("backup create db --to {url}"));
@@ -345,7 +345,7 @@ fn the_backups_and_exports_of_earlier_releases_load_whole() {
         BTreeMap::from_iter(plain.chain(lasting).chain([("count".into(), vec!["1".into()])]))
     };
     let ebb = Ebb::up_with("a=1,b=1,c=1");
-    // A cut of format 1 doesn't say how far its shards' clocks lagged.
+    // A consistent snapshot of format 1 doesn't say how far its shards' clocks lagged.
     for (release, added) in [("200e88c9", 1500), ("7852ecfe-unfinalized", 1500), ("7852ecfe", 0)] {
         let (folder, url) = place();
         let archive = format!("{}/tests/released_backups/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));

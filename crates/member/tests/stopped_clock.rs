@@ -1,5 +1,5 @@
-//! A copy reaches the primary late: after a later write to another slot, during a cut, or after a recovery. Or it comes
-//! from a guest whose clock is far ahead.
+//! A copy reaches the primary late: after a later write to another slot, during a consistent snapshot, or after a
+//! recovery. Or it comes from a guest whose clock is far ahead.
 
 use bytes::Bytes;
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
@@ -250,20 +250,23 @@ fn hold_shortly_before_a_write_expires(left: Time) -> (Cluster, Turn) {
     cluster.write(9, 9);
     let (_, turn) = cluster.read(1, 1);
     cluster.pass_time_until(EXPIRES - left);
-    assert_eq!(cluster.members[0].hold(Hold { cut: 1, limit: HOLD_LIMIT, is_for_export: false }).len(), 1);
+    assert_eq!(
+        cluster.members[0].hold(Hold { snapshot: 1, limit: HOLD_LIMIT, is_for_export: false }).len(),
+        1
+    );
     (cluster, turn)
 }
 
-/// Returns whether the cut stands.
+/// Returns whether the snapshot stands.
 fn release(cluster: &mut Cluster) -> bool {
     cluster.members[0].release(1);
     cluster.run();
     !cluster.members[0].take_confirmed(1).0.is_empty()
 }
 
-/// Its client could go on to a shard that is yet to be held, and the cut would have only that later write.
+/// Its client could go on to a shard that is yet to be held, and the snapshot would have only that later write.
 #[test]
-fn a_held_shard_runs_no_write_that_may_be_given_up_before_the_cuts_instant() {
+fn a_held_shard_runs_no_write_that_may_be_given_up_before_the_snapshots_instant() {
     for (left, expected) in [(HOLD_LIMIT / 10, ""), (HOLD_LIMIT, ""), (2 * HOLD_LIMIT, "new")] {
         let (mut cluster, turn) = hold_shortly_before_a_write_expires(left);
         cluster.send((1, 1), write(1), Some(turn));
@@ -283,7 +286,7 @@ fn a_write_that_a_hold_refused_runs_after_the_release() {
 
 /// A write that the hold let run may have been given up by then.
 #[test]
-fn a_release_after_the_holds_limit_voids_the_cut_even_before_the_next_tick() {
+fn a_release_after_the_holds_limit_voids_the_snapshot_even_before_the_next_tick() {
     let (mut cluster, _) = hold_shortly_before_a_write_expires(2 * HOLD_LIMIT);
     cluster.members[0].set_time(EXPIRES);
     assert!(!release(&mut cluster));

@@ -35,7 +35,7 @@ pub enum Channel {
     Relay,
     /// `ebb recover` sends the epochs that it revokes. The member says for how long it has kept them.
     Revoke,
-    /// Cuts, uploads and restores.
+    /// Consistent snapshots, uploads and restores.
     Backup,
     /// The member lists the clients at its own port, in JSON, and hangs up.
     Clients,

@@ -1,4 +1,4 @@
-//! Passes the keys of one cut from the members to `ebb export`, a page at a time.
+//! Passes the keys of one consistent snapshot from the members to `ebb export`, a page at a time.
 
 use std::collections::HashMap;
 use std::sync::Mutex;
@@ -16,9 +16,9 @@ use tokio::time::{sleep, timeout};
 use crate::lookup;
 use crate::service::Service;
 
-const CUT_WITHIN: Duration = Duration::from_secs(10);
+const SNAPSHOT_WITHIN: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// Members keep the cut's tables until then.
+/// Members keep the snapshot's tables until then.
 const ABANDONED_AFTER: Duration = Duration::from_mins(5);
 
 type PageWanted = (u64, oneshot::Sender<Result<Option<String>>>);
@@ -29,10 +29,10 @@ pub struct Exports(Mutex<HashMap<(String, u64), mpsc::Sender<PageWanted>>>);
 impl Service {
     /// Returns the export's id.
     pub async fn begin_export(&self, name: &str, pattern: Option<String>) -> Result<u64> {
-        let cut = async {
+        let snapshot = async {
             loop {
-                if let Some(cut) = self.members_of(name)?.cut_for_export().await {
-                    return Result::Ok(cut);
+                if let Some(snapshot) = self.members_of(name)?.snapshot_for_export().await {
+                    return Result::Ok(snapshot);
                 }
                 sleep(RETRY_AFTER).await;
             }
@@ -42,9 +42,9 @@ impl Service {
                 "an export needs every shard of {name} to take writes, and to commit them within a second; see `ebb status {name}`"
             ))
         };
-        let cut = timeout(CUT_WITHIN, cut).await.map_err(late)??;
+        let snapshot = timeout(SNAPSHOT_WITHIN, snapshot).await.map_err(late)??;
         let (id, (sender, wanted)) = (rand::random_range(1..1 << 53), mpsc::channel(1));
-        tokio::spawn(serve(cut.connections, Ask::Rows { pattern: pattern.map(Into::into) }, wanted));
+        tokio::spawn(serve(snapshot.connections, Ask::Rows { pattern: pattern.map(Into::into) }, wanted));
         let mut open = self.exports.0.lock().expect("a panic ends the process");
         open.retain(|_, sender| !sender.is_closed());
         open.insert((name.into(), id), sender);

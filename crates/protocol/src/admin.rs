@@ -52,7 +52,7 @@ pub enum AdminRequest {
     SwitchedOff(BTreeSet<MemberId>),
     /// [`Change::Compare`], for a person, who has no fence.
     Compare(i64),
-    /// Begins or ends a brief wait of planned epoch changes, so that a backup can take a cut. Of format 2.
+    /// Begins or ends a brief wait of planned epoch changes, so that a backup can take a consistent snapshot. Of format 2.
     Lull(bool),
 }
 

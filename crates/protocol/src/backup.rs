@@ -1,14 +1,15 @@
-//! Cuts, which give all shards one instant without a clock, and what else a member's core has to do with backups.
+//! Consistent snapshots, which give all shards one instant without a clock, and what else a member's core has to do
+//! with backups.
 //!
 //! 1. Each primary *holds*: it names the end of its log, and commits nothing past it. No answer can then rest on a later
 //!    entry. Nor does it log a write that its gateway may give up before the hold ends.
-//! 2. Once every slot is held, the [`Cutter`] releases them all. That is the cut's instant.
+//! 2. Once every slot is held, the [`SnapshotTaker`] releases them all. That is the snapshot's instant.
 //! 3. Each primary *confirms* that it held until then, that its entry is committed, and, as for a read, that it still
 //!    leads. So no other primary can have answered before the instant.
 //!
-//! The cut then has every write that was acknowledged or read before its instant, and none that was sent after it. It
+//! The snapshot then has every write that was acknowledged or read before its instant, and none that was sent after it. It
 //! also has each that was given up as `UNCERTAIN` by then and takes effect. A hold that is not released in time ends, and
-//! its cut is void.
+//! its snapshot is void.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -172,7 +173,8 @@ pub enum Restored {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hold {
-    pub cut: u64,
+    #[serde(rename = "cut")]
+    pub snapshot: u64,
     pub limit: Duration,
     /// The member also keeps each shard's rows as of its entry.
     #[serde(rename = "is_at_commit")]
@@ -180,14 +182,14 @@ pub struct Hold {
 }
 
 impl Hold {
-    /// Its cut is void unless it is released before then.
+    /// Its snapshot is void unless it is released before then.
     pub fn ends_at(self, began: Time) -> Time {
         began + self.limit.min(HOLD)
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ShardCut {
+pub struct ShardSnapshot {
     pub primary: MemberId,
     pub shard: ShardId,
     pub slots: Slots,
@@ -195,17 +197,17 @@ pub struct ShardCut {
     pub time: LoggedTime,
 }
 
-/// Takes one cut.
+/// Takes one snapshot.
 #[derive(Clone, Debug, Default)]
-pub struct Cutter {
+pub struct SnapshotTaker {
     holders: BTreeSet<MemberId>,
     held: Vec<Slots>,
     is_released: bool,
-    confirmed: Vec<ShardCut>,
+    confirmed: Vec<ShardSnapshot>,
 }
 
-impl Cutter {
-    /// Returns whether this is the cut's instant, at which all are to be released.
+impl SnapshotTaker {
+    /// Returns whether this is the snapshot's instant, at which all are to be released.
     pub fn held(&mut self, member: MemberId, slots: Vec<Slots>) -> bool {
         if !self.is_released || !Guard::LateHoldsAreVoid.holds() {
             self.holders.insert(member);
@@ -218,8 +220,8 @@ impl Cutter {
         self.is_released
     }
 
-    /// Returns the cut, in the order of slots, once it is whole.
-    pub fn confirmed(&mut self, shards: Vec<ShardCut>) -> Option<Vec<ShardCut>> {
+    /// Returns the snapshot, in the order of slots, once it is whole.
+    pub fn confirmed(&mut self, shards: Vec<ShardSnapshot>) -> Option<Vec<ShardSnapshot>> {
         self.confirmed.extend(shards.into_iter().filter(|it| self.holders.contains(&it.primary)));
         self.confirmed.sort_by_key(|it| it.slots.start);
         let is_whole = cover_all(self.confirmed.iter().map(|it| &it.slots))

@@ -11,8 +11,8 @@
 //! whichever two zones are lost. An epoch with fewer replicas therefore commits nothing of its own. What it inherits stays
 //! in the overlay, where reads see it, until an epoch of 3 commits it.
 
-mod cuts;
 mod restore;
+mod snapshots;
 
 use ebb_protocol::comparison::{Digest, Marker};
 use ebb_protocol::control::{Obstacle, ShardNews};
@@ -66,7 +66,7 @@ pub(crate) struct Leader {
     /// A follower has entries from another copy of this process.
     is_contradicted: bool,
     proofs: Vec<Proof>,
-    cuts: Vec<cuts::OpenCut>,
+    snapshots: Vec<snapshots::OpenSnapshot>,
     /// How far this member's own log is synced, and how far a sync has been asked for.
     durable: u64,
     syncing: u64,
@@ -111,7 +111,7 @@ impl Leader {
             ),
             is_contradicted: false,
             proofs: Vec::new(),
-            cuts: Vec::new(),
+            snapshots: Vec::new(),
             durable: 0,
             syncing: 0,
             unsynced_since: None,
@@ -589,7 +589,7 @@ impl Leader {
     }
 
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>, lost: Time) {
-        self.cuts.retain(|cut| local.now < cut.void_at);
+        self.snapshots.retain(|snapshot| local.now < snapshot.void_at);
         // Under load, the next append carries the commit index anyway.
         self.wants_commit_shared |= self.durable == self.syncing;
         self.unsynced_since = self.unsynced_since.map(|since| local.now.min(since + lost));
@@ -605,7 +605,7 @@ impl Leader {
         let others_are_idle = self.others.iter().all(|other| other.is_idle(self.committable(self.syncing)));
         self.stage == Stage::Active
             && self.proofs.is_empty()
-            && self.cuts.is_empty()
+            && self.snapshots.is_empty()
             && self.unsynced_since.is_none()
             && self.comparison.is_none()
             && others_are_idle

@@ -48,7 +48,7 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
             return crate::old_quorum(seed);
         }
         Guard::CutsHoldCommits | Guard::CutsAreConfirmed | Guard::LateHoldsAreVoid => {
-            return crate::cuts::play(stormy(faults_for(guard), seed));
+            return crate::snapshots::play(stormy(faults_for(guard), seed));
         }
         Guard::DisksConfirmTheMap => return crate::dead_machine(seed),
         Guard::FoundingIsSavedFirst => return crate::creation::behind_a_cut(seed),
@@ -148,9 +148,9 @@ pub fn expiry(seed: u64) -> Result<Summary, Broken> {
     salvage::play(scenario)
 }
 
-/// An ordinary seed, in which a backup takes cuts.
-pub fn cuts(seed: u64) -> Result<Summary, Broken> {
-    crate::cuts::play(Scenario::random(seed))
+/// An ordinary seed, in which a backup takes consistent snapshots.
+pub fn snapshots(seed: u64) -> Result<Summary, Broken> {
+    crate::snapshots::play(Scenario::random(seed))
 }
 
 fn storm(faults: Vec<Fault>, seed: u64) -> Result<Summary, Broken> {

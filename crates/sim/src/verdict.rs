@@ -20,7 +20,7 @@ pub enum Promise {
     Rollouts,
     /// Nor this: a request that was acknowledged didn't outlive the store.
     Requests,
-    /// Nor this: a backup's cut was no instant.
+    /// Nor this: a backup's consistent snapshot was no instant.
     Cuts,
     /// Nor this: an assertion failed, or coordinators disagreed.
     Invariant,

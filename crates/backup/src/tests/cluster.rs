@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use ebb_protocol::backup::{KeptLog, Row, ShardCut, Slots};
+use ebb_protocol::backup::{KeptLog, Row, ShardSnapshot, Slots};
 use ebb_protocol::log::Position;
 use ebb_protocol::slots::{SLOTS, rank_of, slot_of};
 use ebb_protocol::value::Value;
@@ -18,7 +18,7 @@ use crate::format::Kind;
 use crate::members::Logs;
 use crate::rows::{Batch, next_batch};
 use crate::wire::{Answer, Ask, Keep, Pinned, Shipment, Shipped, Upload};
-use crate::{Archive, Cut, Digest, Draft, Error, Packer, Replicas, Result};
+use crate::{Archive, Digest, Draft, Error, Packer, Replicas, Result, Snapshot};
 
 const MEMBERS: u32 = 6;
 
@@ -36,7 +36,7 @@ pub struct State {
     pub random: StdRng,
     pub data: Data,
     pub history: BTreeMap<Timestamp, Data>,
-    /// The share of cuts and calls that fail.
+    /// The share of consistent snapshots and calls that fail.
     pub faults: f64,
     pub clock_behind: Duration,
     /// Its tables have wrong values.
@@ -227,12 +227,21 @@ impl Cluster {
 }
 
 impl Replicas for Cluster {
-    async fn cut_for_backup(&self, _: impl Fn(MemberId) -> Keep + Send + Sync) -> (Logs, Option<Cut>) {
+    async fn snapshot_for_backup(
+        &self,
+        _: impl Fn(MemberId) -> Keep + Send + Sync,
+    ) -> (Logs, Option<Snapshot>) {
         let (is_void, mut state) = (self.fails(), self.state());
         let (mut logs, mut shards) = (Logs::default(), Vec::new());
         for (shard, Shard { slots, log, replicas }) in (0..).map(ShardId).zip(&state.shards) {
             let (primary, entry) = (replicas[0].member, position(log.len()).into());
-            shards.push(ShardCut { primary, shard, slots: slots.clone(), entry, time: Default::default() });
+            shards.push(ShardSnapshot {
+                primary,
+                shard,
+                slots: slots.clone(),
+                entry,
+                time: Default::default(),
+            });
             for Replica { member, base, .. } in replicas {
                 logs.by_member.entry(*member).or_default().push(KeptLog {
                     shard,
@@ -247,7 +256,7 @@ impl Replicas for Cluster {
         shards.sort_by_key(|it| it.slots.start);
         let (at, data) = (state.now(), state.data.clone());
         state.history.insert(at, data);
-        (logs, (!is_void).then(|| Cut { at, shards, connections: Vec::new() }))
+        (logs, (!is_void).then(|| Snapshot { at, shards, connections: Vec::new() }))
     }
 
     async fn call_while_alive(&self, member: MemberId, ask: Ask, _: Duration) -> Result<Answer> {

@@ -100,13 +100,21 @@ impl World {
         Ok(data)
     }
 
-    /// Whether the time just after a cut restores its data. Other data always comes with a warning.
-    async fn restores(&self, cut: Timestamp, shards: usize) -> bool {
-        let Ok(Some(found)) = self.find(cut + Duration::from_nanos(1)).await else { return false };
-        let Ok(data) = self.restore(found.cut.step, shards).await else { return false };
+    /// Whether the time just after a consistent snapshot restores its data. Other data always comes with a warning.
+    async fn restores(&self, snapshot: Timestamp, shards: usize) -> bool {
+        let Ok(Some(found)) = self.find(snapshot + Duration::from_nanos(1)).await else { return false };
+        let Ok(data) = self.restore(found.snapshot.step, shards).await else { return false };
         let history = &self.cluster.state().history;
-        assert!(data == history[&found.cut.at], "step {} restores other data than it had", found.cut.step);
-        assert!(data == history[&cut] || found.doubt.is_some(), "{cut} silently gives {}", found.cut.at);
-        data == history[&cut]
+        assert!(
+            data == history[&found.snapshot.at],
+            "step {} restores other data than it had",
+            found.snapshot.step
+        );
+        assert!(
+            data == history[&snapshot] || found.doubt.is_some(),
+            "{snapshot} silently gives {}",
+            found.snapshot.at
+        );
+        data == history[&snapshot]
     }
 }

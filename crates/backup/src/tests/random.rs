@@ -5,7 +5,7 @@ use super::*;
 const SEEDS: u64 = 100;
 
 #[tokio::test(start_paused = true)]
-async fn random_cuts_restore_their_data_at_any_size_through_splits_moves_pruning_and_faults() {
+async fn random_snapshots_restore_their_data_at_any_size_through_splits_moves_pruning_and_faults() {
     let only = std::env::var("SEED").ok().map(|seed| seed.parse::<u64>().unwrap());
     for seed in only.map_or(0..SEEDS, |seed| seed..seed + 1) {
         println!("seed {seed}");
@@ -34,15 +34,15 @@ async fn run(seed: u64) {
         }
         let (now, shards) = (world.cluster.state().now(), random.random_range(1..20));
         let kept = world.claimed.iter().filter(|it| **it + KEEP > now).choose(&mut random);
-        let cut = *kept.or(world.claimed.last()).unwrap();
-        assert!(world.restores(cut, shards).await, "{cut} is lost");
-        if let Some((step, cut)) = held.take_if(|_| random.random_bool(0.3)) {
-            assert!(world.restore(step, shards).await.unwrap() == world.cluster.state().history[&cut]);
+        let snapshot = *kept.or(world.claimed.last()).unwrap();
+        assert!(world.restores(snapshot, shards).await, "{snapshot} is lost");
+        if let Some((step, snapshot)) = held.take_if(|_| random.random_bool(0.3)) {
+            assert!(world.restore(step, shards).await.unwrap() == world.cluster.state().history[&snapshot]);
             world.archive.release(step, 1).await.unwrap();
         } else if held.is_none() {
-            let step = world.find(cut).await.unwrap().unwrap().cut.step;
+            let step = world.find(snapshot).await.unwrap().unwrap().snapshot.step;
             world.archive.hold(step, 1).await.unwrap();
-            held = Some((step, cut));
+            held = Some((step, snapshot));
         }
     }
     world.archive.release(held.unwrap_or_default().0, 1).await.unwrap();

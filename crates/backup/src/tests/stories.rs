@@ -9,7 +9,7 @@ async fn objects(world: &World) -> Vec<object_store::path::Path> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_clock_that_is_behind_for_a_while_hides_no_earlier_cut() {
+async fn a_clock_that_is_behind_for_a_while_hides_no_earlier_snapshot() {
     let mut world = World::new(0);
     let early = world.run(6).await;
     world.cluster.state().clock_behind = Duration::from_hours(24);
@@ -31,7 +31,7 @@ async fn an_outage_of_the_store_is_not_covered_and_does_not_count_towards_keep()
     let warns = async |time| world.find(time).await.unwrap().unwrap().doubt.is_some();
     assert_eq!([warns(early + STEP / 2).await, warns(late + KEEP).await], [false, true]);
     let spans = Catalog::read(&world.archive).await.unwrap().spans().await.unwrap();
-    assert_eq!(spans[0].without_cuts, [crate::format::Lapse { after: late, until: late + 51 * STEP }]);
+    assert_eq!(spans[0].without_snapshots, [crate::format::Lapse { after: late, until: late + 51 * STEP }]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -64,9 +64,10 @@ async fn times_that_need_an_object_which_was_found_lost_are_not_listed_until_it_
         world.run(20).await;
         for is_lost in [true, false] {
             let spans = Catalog::read(&world.archive).await.unwrap().spans().await.unwrap();
-            let is_listed = |cut: &Timestamp| spans.iter().any(|it| (it.earliest..=it.latest).contains(cut));
-            for cut in &world.claimed {
-                assert_eq!(is_listed(cut), world.restores(*cut, 1).await, "{lost}, {cut}");
+            let is_listed =
+                |snapshot: &Timestamp| spans.iter().any(|it| (it.earliest..=it.latest).contains(snapshot));
+            for snapshot in &world.claimed {
+                assert_eq!(is_listed(snapshot), world.restores(*snapshot, 1).await, "{lost}, {snapshot}");
             }
             assert_eq!(world.claimed.iter().all(is_listed), !is_lost, "{lost}");
             _ = world.store.sound.rename(&aside, lost).await;
@@ -94,8 +95,8 @@ async fn tables_go_up_again_once_a_comparison_names_their_replica() {
     world.run(10).await;
     let mut givers = Vec::new();
     for series in Catalog::read(&world.archive).await.unwrap().series {
-        let snapshot: crate::format::Snapshot = world.archive.value(&series.snapshot).await.unwrap();
-        givers.push(snapshot.pieces[0].member.0);
+        let base: crate::format::Base = world.archive.value(&series.base).await.unwrap();
+        givers.push(base.pieces[0].member.0);
     }
     assert_eq!(givers, [0, 1]);
 }
@@ -115,7 +116,7 @@ async fn rows_that_no_replica_had_are_neither_verified_nor_restored_nor_shared_b
 }
 
 #[tokio::test(start_paused = true)]
-async fn cuts_and_tables_go_on_while_one_member_cannot_write_to_the_store() {
+async fn snapshots_and_tables_go_on_while_one_member_cannot_write_to_the_store() {
     let mut world = World::new(0);
     world.cluster.state().cut_off = Some(MemberId(0));
     let latest = world.run(20).await;
@@ -132,7 +133,7 @@ async fn nothing_is_pruned_while_it_is_held_or_keep_is_unconfirmed() {
     let early = world.run(5).await;
     world.may_prune = false;
     world.run(60).await;
-    let step = world.find(early).await.unwrap().unwrap().cut.step;
+    let step = world.find(early).await.unwrap().unwrap().snapshot.step;
     world.archive.hold(step, 1).await.unwrap();
     world.may_prune = true;
     world.run(10).await;
@@ -167,13 +168,16 @@ async fn a_place_changes_hands_or_begins_again_only_when_an_admin_says_so() {
 #[tokio::test(start_paused = true)]
 async fn no_bad_object_costs_both_of_two_backups_that_share_nothing() {
     let mut world = World::new(0);
-    let cuts = [world.run(5).await, world.run(20).await];
+    let snapshots = [world.run(5).await, world.run(20).await];
     for object in objects(&world).await {
         let store = &world.store.sound;
         let sound = store.get(&object).await.unwrap().bytes().await.unwrap();
         store.put(&object, vec![0; sound.len()].into()).await.unwrap();
         for _damaged_then_missing in 0..2 {
-            assert!(world.restores(cuts[0], 1).await || world.restores(cuts[1], 1).await, "{object}");
+            assert!(
+                world.restores(snapshots[0], 1).await || world.restores(snapshots[1], 1).await,
+                "{object}"
+            );
             store.delete(&object).await.unwrap();
         }
         store.put(&object, sound.into()).await.unwrap();

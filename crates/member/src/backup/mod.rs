@@ -15,7 +15,7 @@ use std::time::Duration;
 use ebb_backup::wire::{Answer, Ask, Pin};
 use ebb_backup::{Archive, Result};
 use ebb_net::{Handshake, NetError, Stream};
-use ebb_protocol::backup::{Hold, ShardCut};
+use ebb_protocol::backup::{Hold, ShardSnapshot};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_storage::Export;
 use tokio::time::{sleep, timeout};
@@ -39,7 +39,7 @@ pub struct Backups {
 
 pub async fn serve(member: Rc<Member>, peer: Handshake, stream: Stream) -> Result<(), NetError> {
     let (mut reader, mut writer) = member.endpoint.framed(peer.member, stream);
-    let mut session = Session { member, cut: None, held_trees: Vec::new(), rows: None };
+    let mut session = Session { member, snapshot: None, held_trees: Vec::new(), rows: None };
     loop {
         let ask = timeout(ABANDONED_AFTER, reader.next()).await.map_err(|_| NetError::TimedOut)??;
         let answer = tokio::select! {
@@ -53,9 +53,9 @@ pub async fn serve(member: Rc<Member>, peer: Handshake, stream: Stream) -> Resul
 
 struct Session {
     member: Rc<Member>,
-    cut: Option<u64>,
+    snapshot: Option<u64>,
     /// The trees that are held for an export.
-    held_trees: Vec<(ShardCut, Export)>,
+    held_trees: Vec<(ShardSnapshot, Export)>,
     rows: Option<upload::Batches>,
 }
 
@@ -106,29 +106,32 @@ impl Session {
 
     fn hold(&mut self, hold: Hold) -> Result<Answer> {
         self.release();
-        self.cut = Some(hold.cut);
+        self.snapshot = Some(hold.snapshot);
         let mut core = self.member.feed();
         let held = core.hold(hold);
-        let with_tree = |cut: &ShardCut| {
-            Ok((cut.clone(), core.store_mut().export_through(cut.shard, cut.entry.position).map_err(failed)?))
+        let with_tree = |snapshot: &ShardSnapshot| {
+            Ok((
+                snapshot.clone(),
+                core.store_mut().export_through(snapshot.shard, snapshot.entry.position).map_err(failed)?,
+            ))
         };
         self.held_trees = held.iter().filter(|_| hold.is_for_export).map(with_tree).collect::<Result<_>>()?;
-        Ok(Answer::Held(held.into_iter().map(|cut| cut.slots).collect()))
+        Ok(Answer::Held(held.into_iter().map(|snapshot| snapshot.slots).collect()))
     }
 
     fn release(&mut self) -> Option<u64> {
-        self.cut.take().inspect(|cut| self.member.feed().release(*cut))
+        self.snapshot.take().inspect(|snapshot| self.member.feed().release(*snapshot))
     }
 
     async fn confirm(&mut self) -> Answer {
         let (mut open, mut confirmed) = (self.release(), Vec::new());
-        while let Some(cut) = open {
+        while let Some(snapshot) = open {
             sleep(2 * POLL).await;
-            let (more, is_open) = self.member.node.borrow_mut().take_confirmed(cut);
+            let (more, is_open) = self.member.node.borrow_mut().take_confirmed(snapshot);
             confirmed.extend(more);
-            open = is_open.then_some(cut);
+            open = is_open.then_some(snapshot);
         }
-        self.held_trees.retain(|(cut, _)| confirmed.contains(cut));
+        self.held_trees.retain(|(snapshot, _)| confirmed.contains(snapshot));
         Answer::Confirmed(confirmed)
     }
 }

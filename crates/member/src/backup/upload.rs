@@ -10,7 +10,7 @@ use ebb_backup::rows::{Batch, next_batch};
 use ebb_backup::wire::{Pinned, Shipment, Shipped, Upload};
 use ebb_backup::{Draft, Packer, Result};
 use ebb_protocol::ShardId;
-use ebb_protocol::backup::{Row, ShardCut, Slots, slots_of};
+use ebb_protocol::backup::{Row, ShardSnapshot, Slots, slots_of};
 use ebb_protocol::log::{Effect, Entry};
 use ebb_protocol::store::{ReadError, Store};
 use ebb_storage::Export;
@@ -83,7 +83,7 @@ pub async fn logs(member: &Member, to: &str, step: u64, logs: Vec<Shipment>) -> 
     Ok(ends.into_iter().zip(chunks).map(|((slots, end), chunks)| Shipped { slots, end, chunks }).collect())
 }
 
-/// No cut lies among these entries, so only the last write of each key matters.
+/// No consistent snapshot lies among these entries, so only the last write of each key matters.
 fn last_writes(slots: &Slots, entries: &[Entry]) -> Vec<(u16, Row)> {
     let rows = entries.iter().rev().flat_map(Entry::rows).filter_map(|row| own_row(slots, row));
     let mut seen = HashSet::with_capacity(entries.len());
@@ -150,12 +150,12 @@ pub async fn piece(member: &Member, order: Upload, Pinned { id, millis }: Pinned
     .await
 }
 
-pub fn live_keys(trees: Vec<(ShardCut, Export)>, pattern: Option<Bytes>) -> Result<Batches> {
+pub fn live_keys(trees: Vec<(ShardSnapshot, Export)>, pattern: Option<Bytes>) -> Result<Batches> {
     read_on_a_thread(move |sink| {
-        trees.into_iter().try_for_each(|(cut, tree)| {
+        trees.into_iter().try_for_each(|(snapshot, tree)| {
             send_all(sink, 0, tree.merged(), |row| {
-                let (slot, row) = own_row(&cut.slots, row)?;
-                let value = Some(ebb_resp::in_unix_time(cut.time, row.value?)?);
+                let (slot, row) = own_row(&snapshot.slots, row)?;
+                let value = Some(ebb_resp::in_unix_time(snapshot.time, row.value?)?);
                 let is_wanted =
                     !row.is_token && pattern.as_ref().is_none_or(|it| ebb_resp::matches(it, &row.key));
                 is_wanted.then_some((slot, Row { value, is_token: false, key: row.key }))

@@ -16,7 +16,7 @@ struct Reading {
     /// How long the process's clock is known to have stood still, as that of a paused virtual machine may.
     lost: Time,
     serial: u64,
-    /// The process's time by which every cut that holds the member has had its instant, or is void.
+    /// The process's time by which every consistent snapshot that holds the member has had its instant, or is void.
     held_until: Time,
 }
 
@@ -26,8 +26,8 @@ impl Clock {
         process.saturating_add(lost)
     }
 
-    /// Only a copy that lives beyond this may run. A cut lacks what is logged during its hold, so no such write may be
-    /// given up before the cut's instant: its client could go on to a shard that is yet to be held.
+    /// Only a copy that lives beyond this may run. A snapshot lacks what is logged during its hold, so no such write may be
+    /// given up before the snapshot's instant: its client could go on to a shard that is yet to be held.
     pub fn horizon(&self) -> Time {
         let Reading { process, lost, held_until, .. } = self.0.get();
         process.max(held_until).saturating_add(lost)

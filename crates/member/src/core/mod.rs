@@ -30,7 +30,7 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use ebb_gateway::wire::{Answer, Forward};
-use ebb_protocol::backup::{Hold, ShardCut};
+use ebb_protocol::backup::{Hold, ShardSnapshot};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, Order, Registration, ReplicaSize, Report, Room};
 use ebb_protocol::format::{Feature, Features};
@@ -139,7 +139,7 @@ pub struct Core<S, C: Command> {
     pace: Pace,
     removal: Removal,
     sync_cycle: SyncCycle,
-    /// When each cut's hold ends at the latest.
+    /// When each consistent snapshot's hold ends at the latest.
     holds: BTreeMap<u64, Time>,
 }
 
@@ -340,16 +340,16 @@ impl<S: MemberStore, C: Command> Core<S, C> {
     }
 
     /// Holds every shard that it leads, and keeps out the writes that may be given up before the hold ends.
-    pub fn hold(&mut self, hold: Hold) -> Vec<ShardCut> {
-        self.holds.insert(hold.cut, hold.ends_at(self.node.now()));
+    pub fn hold(&mut self, hold: Hold) -> Vec<ShardSnapshot> {
+        self.holds.insert(hold.snapshot, hold.ends_at(self.node.now()));
         self.note_holds();
         self.node.hold(hold)
     }
 
-    pub fn release(&mut self, cut: u64) {
-        self.holds.remove(&cut);
+    pub fn release(&mut self, snapshot: u64) {
+        self.holds.remove(&snapshot);
         self.note_holds();
-        self.node.release(cut);
+        self.node.release(snapshot);
     }
 
     fn note_holds(&mut self) {

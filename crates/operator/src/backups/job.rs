@@ -17,13 +17,13 @@ use crate::links::OrchestratorLink;
 
 /// Each step costs a request to the store for every member, and holds clients' writes for a round trip.
 const STEP_EVERY: Duration = Duration::from_secs(2);
-/// While somebody waits, or the last step got no cut.
+/// While somebody waits, or the last step got no consistent snapshot.
 const HURRIED_STEP_EVERY: Duration = Duration::from_millis(250);
 const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// For `ebb backup create`, when the store keeps failing.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(20);
 
-/// Cuts go on without the orchestrator, so a step waits only so long for it.
+/// Snapshots go on without the orchestrator, so a step waits only so long for it.
 const CONFIRM_WITHIN: Duration = Duration::from_secs(3);
 
 struct Job {
@@ -82,7 +82,7 @@ impl Job {
                 waiters.clear();
                 first_waiter(&mut arrivals, true).await
             };
-            // A step that began while a copy was down would otherwise take a cut after its recovery.
+            // A step that began while a copy was down would otherwise take a snapshot after its recovery.
             let (mut snapshots, to) = (self.link.snapshots.clone(), self.to.clone());
             let was_disowned = is_disowned(&snapshot.cluster, &to);
             let disowned = async { snapshots.wait_for(|it| is_disowned(&it.cluster, &to)).await.map(drop) };

@@ -43,7 +43,7 @@ impl Leader {
         let shard = self.term.shard;
         let bytes: usize = rows.iter().map(Row::bytes).sum();
         let window = (WINDOW_BYTES / bytes.max(1)).clamp(1, WINDOW_ENTRIES) as u64;
-        if !self.can_cut(local) || local.log(shard).last().index >= local.committed(shard) + window {
+        if !self.can_snapshot(local) || local.log(shard).last().index >= local.committed(shard) + window {
             return false;
         }
         let blocked = local.store.set_blocking(true);

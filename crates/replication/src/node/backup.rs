@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ebb_protocol::backup::{Hold, KeptLog, Restored, Row, ShardCut, slots_of};
+use ebb_protocol::backup::{Hold, KeptLog, Restored, Row, ShardSnapshot, slots_of};
 use ebb_protocol::log::EntryId;
 use ebb_protocol::operation::Operation;
 use ebb_protocol::store::Store;
@@ -21,7 +21,7 @@ impl<S: Store, O: Operation> Node<S, O> {
                 base: self.local.log(shard).base.index,
                 committed: self.local.committed(shard),
                 has_sound_files: self.local.is_sound(shard),
-                leads: leader.is_some_and(|leader| leader.can_cut(&self.local)),
+                leads: leader.is_some_and(|leader| leader.can_snapshot(&self.local)),
             })
         };
         self.local.store.shards().into_iter().filter_map(describe).collect()
@@ -40,21 +40,21 @@ impl<S: Store, O: Operation> Node<S, O> {
     }
 
     /// Holds every shard that it leads.
-    pub fn hold(&mut self, hold: Hold) -> Vec<ShardCut> {
+    pub fn hold(&mut self, hold: Hold) -> Vec<ShardSnapshot> {
         let led = self.shards_that(Shard::is_serving);
         led.into_iter().filter_map(|id| self.shards.touch(id).leader()?.hold(&self.local, hold)).collect()
     }
 
-    pub fn release(&mut self, cut: u64) {
-        for id in self.shards_in(cut) {
-            self.shards.touch(id).leader().into_iter().for_each(|it| it.release(self.local.now, cut));
+    pub fn release(&mut self, snapshot: u64) {
+        for id in self.shards_in(snapshot) {
+            self.shards.touch(id).leader().into_iter().for_each(|it| it.release(self.local.now, snapshot));
         }
     }
 
-    /// The shards that have confirmed a cut since the last call, and whether more may.
-    pub fn take_confirmed(&mut self, cut: u64) -> (Vec<ShardCut>, bool) {
-        let open = self.shards_in(cut);
-        let take = |id| self.shards.all.get_mut(id)?.leader()?.take_confirmed(&self.local, cut);
+    /// The shards that have confirmed a consistent snapshot since the last call, and whether more may.
+    pub fn take_confirmed(&mut self, snapshot: u64) -> (Vec<ShardSnapshot>, bool) {
+        let open = self.shards_in(snapshot);
+        let take = |id| self.shards.all.get_mut(id)?.leader()?.take_confirmed(&self.local, snapshot);
         let confirmed = Vec::from_iter(open.iter().filter_map(take));
         let is_open = confirmed.len() < open.len();
         (confirmed, is_open)
@@ -77,8 +77,8 @@ impl<S: Store, O: Operation> Node<S, O> {
         Some(leader.restore(&mut self.local, rows, reached))
     }
 
-    fn shards_in(&self, cut: u64) -> Vec<ShardId> {
-        self.shards_that(|shard| shard.serving_leader().is_some_and(|it| it.is_cutting(cut)))
+    fn shards_in(&self, snapshot: u64) -> Vec<ShardId> {
+        self.shards_that(|shard| shard.serving_leader().is_some_and(|it| it.is_in_snapshot(snapshot)))
     }
 
     fn shards_that(&self, is_wanted: impl Fn(&Shard<O>) -> bool) -> Vec<ShardId> {

@@ -2,11 +2,11 @@
 
 mod bounds;
 mod copied_primary;
-mod cuts;
 mod damage;
 mod fragments;
 mod old_dedup;
 mod old_disks;
+mod snapshots;
 mod stories;
 mod support;
 mod tokens;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ebb_protocol::backup::ShardCut;
+use ebb_protocol::backup::ShardSnapshot;
 use ebb_protocol::log::{Entry, Position};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::sharding::Sharding;
@@ -221,8 +221,8 @@ impl Logs {
         Instant { sharding: self.sharding, decided, newest: self.newest.clone() }
     }
 
-    pub fn check_cut(&mut self, then: &Instant, cut: &[ShardCut]) {
-        for ShardCut { slots, entry, .. } in cut {
+    pub fn check_snapshot(&mut self, then: &Instant, snapshot: &[ShardSnapshot]) {
+        for ShardSnapshot { slots, entry, .. } in snapshot {
             let Position { epoch, index } = entry.position;
             let parts =
                 self.sharding.shards_from(slots.start).take_while(|(_, it)| slots.contains(it.start()));

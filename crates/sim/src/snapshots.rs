@@ -1,11 +1,12 @@
-//! Runs in which a backup takes cut after cut, under the ordinary faults, over links that delay and lose its messages.
+//! Runs in which a backup takes one consistent snapshot after another, under the ordinary faults, over links that delay
+//! and lose its messages.
 //!
-//! A cut is judged by the true logs at its instant. Each of its entries must have been written by then, nothing later may
-//! have been committed or acknowledged, and the entry must be the one that its shard commits.
+//! A snapshot is judged by the true logs at its instant. Each of its entries must have been written by then, nothing
+//! later may have been committed or acknowledged, and the entry must be the one that its shard commits.
 
 use std::collections::BTreeMap;
 
-use ebb_protocol::backup::{Cutter, Hold, ShardCut, Slots};
+use ebb_protocol::backup::{Hold, ShardSnapshot, Slots, SnapshotTaker};
 use ebb_protocol::{BootId, MemberId, Time};
 use tracing::info;
 
@@ -26,12 +27,12 @@ enum Message {
     Held(MemberId, BootId, Vec<Slots>),
     Release(MemberId, BootId),
     Confirm(MemberId, BootId),
-    Confirmed(Vec<ShardCut>),
+    Confirmed(Vec<ShardSnapshot>),
 }
 
 #[derive(Clone, Default)]
 struct Attempt {
-    cutter: Cutter,
+    taker: SnapshotTaker,
     holders: Vec<(MemberId, BootId)>,
     instant: Option<Instant>,
 }
@@ -42,22 +43,22 @@ struct Backup {
     attempts: BTreeMap<Time, Attempt>,
     next_attempt: Time,
     in_flight: Vec<(Time, Time, Message)>,
-    last_cut: Option<Time>,
+    last_snapshot: Option<Time>,
 }
 
 pub fn play(scenario: Scenario) -> Result<Summary, Broken> {
-    let (mut backup, cuts) = (Backup::default(), &std::cell::Cell::new(false));
+    let (mut backup, snapshots) = (Backup::default(), &std::cell::Cell::new(false));
     let summary = salvage::play_with(scenario, move |world| {
         backup.step(world);
-        cuts.set(cuts.get() || backup.last_cut.is_some());
+        snapshots.set(snapshots.get() || backup.last_snapshot.is_some());
     })?;
-    crate::verdict::catch(|| require!(Cuts, cuts.get(), "no cut was ever confirmed")).map(|()| summary)
+    crate::verdict::catch(|| require!(Cuts, snapshots.get(), "no cut was ever confirmed")).map(|()| summary)
 }
 
 impl Backup {
     fn step(&mut self, world: &mut World) {
         let now = world.env.now;
-        if now >= self.next_attempt && (world.story.is_stormy() || self.last_cut.is_none()) {
+        if now >= self.next_attempt && (world.story.is_stormy() || self.last_snapshot.is_none()) {
             self.next_attempt = now + world.env.between(millis(1), 2 * ATTEMPT_EVERY);
             self.attempts.retain(|began, _| now < *began + ABANDONED_AFTER);
             self.attempts.insert(now, Attempt::default());
@@ -85,7 +86,7 @@ impl Backup {
             Message::Held(member, boot, slots) => {
                 let attempt = self.attempts.get_mut(&began)?;
                 attempt.holders.push((member, boot));
-                if attempt.cutter.held(member, slots) {
+                if attempt.taker.held(member, slots) {
                     attempt.instant = Some(world.checks.logs.instant());
                 }
                 attempt.instant.as_ref()?;
@@ -94,10 +95,10 @@ impl Backup {
                 }
             }
             Message::Confirmed(shards) => {
-                let cut = self.attempts.get_mut(&began)?.cutter.confirmed(shards)?;
-                info!("the cut begun at {began:?} is confirmed: {cut:?}");
-                world.checks.logs.check_cut(&self.attempts.remove(&began)?.instant?, &cut);
-                self.last_cut = Some(began);
+                let snapshot = self.attempts.get_mut(&began)?.taker.confirmed(shards)?;
+                info!("the cut begun at {began:?} is confirmed: {snapshot:?}");
+                world.checks.logs.check_snapshot(&self.attempts.remove(&began)?.instant?, &snapshot);
+                self.last_snapshot = Some(began);
             }
         }
         Some(())
@@ -110,7 +111,7 @@ impl Backup {
         began: Time,
         message: Message,
     ) -> Option<()> {
-        let (now, cut) = (world.env.now, began.as_nanos() as u64);
+        let (now, snapshot) = (world.env.now, began.as_nanos() as u64);
         let limit = world.env.between(millis(50), millis(500));
         let process = world.process(member)?;
         if process.paused.is_some() {
@@ -121,7 +122,8 @@ impl Backup {
         node.set_time(process.clock.read(now));
         match message {
             Message::Hold(_) => {
-                let held = node.hold(Hold { cut, limit, is_for_export: began.as_millis().is_multiple_of(3) });
+                let held =
+                    node.hold(Hold { snapshot, limit, is_for_export: began.as_millis().is_multiple_of(3) });
                 self.send(
                     world,
                     began,
@@ -129,11 +131,11 @@ impl Backup {
                 );
             }
             Message::Release(_, to) if to == boot => {
-                node.release(cut);
+                node.release(snapshot);
                 self.in_flight.push((now, began, Message::Confirm(member, boot)));
             }
             Message::Confirm(_, to) if to == boot => {
-                let (shards, is_open) = node.take_confirmed(cut);
+                let (shards, is_open) = node.take_confirmed(snapshot);
                 self.in_flight.extend(is_open.then(|| (now + millis(5), began, message)));
                 self.send(world, began, Message::Confirmed(shards));
                 return None;

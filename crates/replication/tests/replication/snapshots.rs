@@ -1,4 +1,4 @@
-//! A primary's part in the cuts of backups and exports.
+//! A primary's part in the consistent snapshots of backups and exports.
 
 use std::time::Duration;
 
@@ -8,9 +8,9 @@ use ebb_protocol::operation::Outcome::{Done, Uncertain};
 use crate::support::Cluster;
 use crate::support::Op::{Increment, Read};
 
-/// Another shard's part of the cut may have the client's next write.
+/// Another shard's part of the snapshot may have the client's next write.
 #[test]
-fn a_cut_has_an_uncertain_write_that_is_logged_and_waits_for_its_commit() {
+fn a_snapshot_has_an_uncertain_write_that_is_logged_and_waits_for_its_commit() {
     for is_for_export in [false, true] {
         let mut cluster = Cluster::new();
         cluster.hung_disks.extend([2, 3]);
@@ -19,7 +19,8 @@ fn a_cut_has_an_uncertain_write_that_is_logged_and_waits_for_its_commit() {
         cluster.wait_seconds(11);
         assert_eq!(cluster.reply(write), Some(Uncertain));
 
-        let held = cluster.node(1).hold(Hold { cut: 7, limit: Duration::from_millis(50), is_for_export });
+        let held =
+            cluster.node(1).hold(Hold { snapshot: 7, limit: Duration::from_millis(50), is_for_export });
         assert_eq!(held[0].entry.position, logged, "for an export: {is_for_export}");
         cluster.node(1).release(7);
         cluster.run();

@@ -1,11 +1,11 @@
-//! Has the members upload a snapshot's pieces, each member one at a time, while the steps go on.
+//! Has the members upload a base's pieces, each member one at a time, while the steps go on.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ebb_protocol::backup::{KeptLog, ShardCut, Slots, cover_all, overlap};
+use ebb_protocol::backup::{KeptLog, ShardSnapshot, Slots, cover_all, overlap};
 use ebb_protocol::comparison::Mismatches;
 use ebb_protocol::recovery::predates_recovery;
 use ebb_protocol::{COPIES, MemberId, ShardId};
@@ -152,10 +152,11 @@ impl Uploads {
         cover_all(self.unfinished.pieces.iter().map(|piece| &piece.slots))
     }
 
-    /// Whether the pieces and the log lead to this cut. One from before a recovery may have writes that it gave up.
-    pub fn lead_to(&mut self, cut: &[ShardCut]) -> bool {
+    /// Whether the pieces and the log lead to this consistent snapshot. One from before a recovery may have writes that
+    /// it gave up.
+    pub fn lead_to(&mut self, snapshot: &[ShardSnapshot]) -> bool {
         let positions = |slots: Slots| {
-            let shards = &cut[cut.partition_point(|it| it.slots.end <= slots.start)..];
+            let shards = &snapshot[snapshot.partition_point(|it| it.slots.end <= slots.start)..];
             shards.iter().take_while(move |it| it.slots.start < slots.end).map(|it| it.entry.position)
         };
         let pieces = &mut self.unfinished.pieces;
