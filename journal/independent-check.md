@@ -61,7 +61,7 @@ Each ran once, side by side, at load averages of 40 to 260. The first five rows 
 
 One test failed under `.ci/run`, and its fixture was at fault. The made-up next release changes a reply's encoding, and undid that in serde, past which a gateway now reads long replies. The patch now undoes it there too.
 
-In the next run, `a_controller_whose_disk_is_rolled_back_catches_up_with_or_without_its_mark` failed. In the second for which its controller was down, another test's orchestrator drew the same port, as a foreign
+In the next run, `a_controller_whose_disk_is_rolled_back_catches_up_with_or_without_its_high_water_mark` failed. In the second for which its controller was down, another test's orchestrator drew the same port, as a foreign
 certificate there showed. The controller refused to start, and said why. Nothing reserves a stopped installation's ports, so that can recur. Neither the product nor the test was changed.
 
 ### Earlier runs of the play

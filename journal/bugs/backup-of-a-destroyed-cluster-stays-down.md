@@ -10,4 +10,4 @@
 
 A host that had no volume left [took a second fix](mark-of-a-later-epoch.md).
 
-**Tests.** `a_destroyed_cluster_takes_the_marks_of_its_former_members_too` in `crates/host/src/memory.rs`, and the script of this name.
+**Tests.** `a_destroyed_cluster_takes_the_high_water_marks_of_its_former_members_too` in `crates/host/src/memory.rs`, and the script of this name.

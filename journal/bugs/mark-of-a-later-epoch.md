@@ -20,4 +20,4 @@ The other needed [stamps](../stamps.md). A restored cluster that grows onto a ho
 at their next change of epoch, and `status` says meanwhile that they take no writes. Dropping those marks was rejected, since they are true evidence that writes were lost, and an agent can't
 tell a new volume from a wiped one. A restored home now starts in a new lineage, whose epochs are above every such mark (`growth_of_a_restored_cluster_waits_for_recover.py`).
 
-**Tests.** `one_mark_of_a_later_epoch_exposes_a_whole_cluster_of_old_disks` in the director's model, `later_epochs_mark_exposes_nothing.py` and `restored_cluster_sticks_at_a_later_restart.py`.
+**Tests.** `one_high_water_mark_of_a_later_epoch_exposes_a_whole_cluster_of_old_disks` in the director's model, `later_epochs_mark_exposes_nothing.py` and `restored_cluster_sticks_at_a_later_restart.py`.

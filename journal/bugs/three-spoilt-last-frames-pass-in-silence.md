@@ -12,4 +12,4 @@
 
 **What is left.** The write is still gone. If the frame's header is spoilt too, nothing shows that there was one, since a segment's unused part may hold anything.
 
-**Test.** `a_broken_last_frame_that_no_mark_explains_is_reported`, and the script of this name.
+**Test.** `a_broken_last_frame_that_no_high_water_mark_explains_is_reported`, and the script of this name.

@@ -162,7 +162,7 @@ impl Home {
         self.orchestrator_dir().join("advertise")
     }
 
-    pub fn marks_link(&self) -> PathBuf {
+    pub fn high_water_link(&self) -> PathBuf {
         self.orchestrator_dir().join("marks")
     }
 

@@ -76,8 +76,8 @@ pub(super) fn wipe(member: &Member) -> Result<()> {
     })
 }
 
-pub(super) fn drop_marks(member: &Member) -> Result<()> {
-    files::remove_dir(&member.launch.marks)
+pub(super) fn drop_high_water(member: &Member) -> Result<()> {
+    files::remove_dir(&member.launch.high_water_dir)
 }
 
 fn copy_state(from: &Path, to: &Path) -> Result<()> {

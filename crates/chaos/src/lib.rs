@@ -114,7 +114,7 @@ pub fn inject(installation: &Installation, fault: &Fault) -> Result<String> {
         Fault::Restore { targets, files } => disk::restore(&select(targets)?, *files),
         Fault::Wipe(targets) => restart_with(&select(targets)?, "an empty disk", disk::wipe),
         Fault::FlipBit { targets, kind } => each(&select(targets)?, |member| disk::flip_bit(member, *kind)),
-        Fault::DropMarks(targets) => restart_with(&select(targets)?, "no marks", disk::drop_marks),
+        Fault::DropMarks(targets) => restart_with(&select(targets)?, "no marks", disk::drop_high_water),
         Fault::Drift { targets, cache_size } => {
             restart_with(&select(targets)?, "another config", |member| drift(member, *cache_size))
         }

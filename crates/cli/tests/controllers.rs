@@ -309,7 +309,7 @@ fn a_controller_with_an_old_or_empty_disk_catches_up_and_never_answers_from_it()
 }
 
 #[test]
-fn a_controller_whose_disk_is_rolled_back_catches_up_with_or_without_its_mark() {
+fn a_controller_whose_disk_is_rolled_back_catches_up_with_or_without_its_high_water_mark() {
     let ebb = Ebb::with_three_members(4);
     let (own, early) = (ebb.home().join("orchestrator/raft"), ebb.home().join("early"));
     ebb.ok("up --controllers 3");

@@ -1,4 +1,4 @@
-//! A node's log, mark and stamp as files, written on a thread of their own so that a slow sync
+//! A node's log, high-water mark and stamp as files, written on a thread of their own so that a slow sync
 //! doesn't silence the node.
 
 use std::collections::VecDeque;
@@ -13,7 +13,7 @@ use ebb_files::stamp::{Origin, Progress, Stamp};
 use ebb_files::{Readers, is_full, open_private, sync_folder_of};
 use ebb_protocol::Lineage;
 
-use crate::log::Mark;
+use crate::log::HighWaterMark;
 use crate::log_file::{Contents, LogFile};
 use crate::{Recovered, Write, WriteId};
 
@@ -24,8 +24,8 @@ pub struct Disk {
     compact_after_bytes: Option<usize>,
     checkpoint_bytes: usize,
     log_path: PathBuf,
-    mark_path: PathBuf,
-    mark: Option<File>,
+    high_water_path: PathBuf,
+    high_water: Option<File>,
     log: Option<LogFile>,
     stamp: Stamp,
     readers: Readers,
@@ -34,14 +34,16 @@ pub struct Disk {
 }
 
 impl Disk {
-    /// The log gets a folder of its own, which is made with the first write. The mark must be where a reboot removes it.
-    pub fn open(log_path: PathBuf, mark_path: PathBuf) -> io::Result<(Self, Recovered)> {
+    /// The log gets a folder of its own, which is made with the first write. The high-water mark must be where a reboot
+    /// removes it.
+    pub fn open(log_path: PathBuf, high_water_path: PathBuf) -> io::Result<(Self, Recovered)> {
         let Contents { file, log: bytes, tail, is_framed, first_bytes } =
             unless_missing(Contents::read(&log_path))?;
         let stamp = Stamp::read(log_path.parent().expect("the log has a folder of its own"))?;
-        let mark = Some(unless_missing(fs::read(&mark_path))?).filter(|mark| !mark.is_empty());
-        let mark = mark.unwrap_or_else(|| mark_from(stamp.origin()));
-        let mut found = Recovered::read(&bytes, &mark).map_err(io::Error::other)?;
+        let high_water =
+            Some(unless_missing(fs::read(&high_water_path))?).filter(|high_water| !high_water.is_empty());
+        let high_water = high_water.unwrap_or_else(|| high_water_from(stamp.origin()));
+        let mut found = Recovered::read(&bytes, &high_water).map_err(io::Error::other)?;
         // Every log with frames was stamped, so one without a stamp has left it behind.
         if stamp.origin() == Origin::Copy || is_framed && stamp.origin() == Origin::Unstamped {
             // The file may be a hard link to the original, so it is replaced and not written to.
@@ -62,8 +64,8 @@ impl Disk {
                 checkpoint_bytes: first_bytes,
                 log,
                 log_path,
-                mark_path,
-                mark: None,
+                high_water_path,
+                high_water: None,
                 stamp,
                 readers: Readers::default(),
                 is_stamp_evidence,
@@ -105,7 +107,7 @@ impl Disk {
             queue.extend(writes.try_iter());
             while let Some(mut next) = queue.pop_front_if(|next| !next.replaces_log) {
                 batch.bytes.append(&mut next.bytes);
-                (batch.id, batch.mark) = (next.id, next.mark);
+                (batch.id, batch.high_water) = (next.id, next.high_water);
             }
             let mut has_warned = false;
             while let Err(error) = self.write(&batch) {
@@ -121,8 +123,8 @@ impl Disk {
                 }
             }
             self.log.as_mut().filter(|_| !batch.replaces_log).map(LogFile::sync).transpose()?;
-            self.set_mark(&batch.mark)?;
-            self.set_stamp(&batch.mark)?;
+            self.set_high_water(&batch.high_water)?;
+            self.set_stamp(&batch.high_water)?;
             done(batch.id);
         }
         Ok(())
@@ -166,8 +168,8 @@ impl Disk {
     }
 
     /// A stamp that lags only exposes less, so a disk that is too full for it is no error.
-    fn set_stamp(&mut self, mark: &[u8]) -> io::Result<()> {
-        let checksum = Mark::decode(mark).expect("every write has a mark").checksum;
+    fn set_stamp(&mut self, high_water: &[u8]) -> io::Result<()> {
+        let checksum = HighWaterMark::decode(high_water).expect("every write has a mark").checksum;
         let advanced = self.stamp.advance(Progress { history: checksum, count: 0 });
         if std::mem::take(&mut self.is_stamp_evidence) {
             advanced.and_then(|()| self.stamp.sync())
@@ -178,20 +180,24 @@ impl Disk {
         }
     }
 
-    /// No mark only costs time at the next start. A stale one could pass an old disk as current. The file stays open, so
-    /// that a shortage of descriptors doesn't cost the mark.
-    fn set_mark(&mut self, mark: &[u8]) -> io::Result<()> {
-        let file = self.mark.take().map_or_else(|| open_private(&self.mark_path), Ok);
-        self.mark = file.and_then(|file| file.write_all_at(mark, 0).map(|()| file)).ok();
-        if self.mark.is_some() { Ok(()) } else { unless_missing(fs::remove_file(&self.mark_path)) }
+    /// A missing high-water mark only costs time at the next start. A stale one could pass an old disk as current. The file
+    /// stays open, so that a shortage of descriptors doesn't cost the mark.
+    fn set_high_water(&mut self, high_water: &[u8]) -> io::Result<()> {
+        let file = self.high_water.take().map_or_else(|| open_private(&self.high_water_path), Ok);
+        self.high_water = file.and_then(|file| file.write_all_at(high_water, 0).map(|()| file)).ok();
+        if self.high_water.is_some() {
+            Ok(())
+        } else {
+            unless_missing(fs::remove_file(&self.high_water_path))
+        }
     }
 }
 
 /// A stamp's history is the checksum of a record that was synced. So it exposes an older log, but vouches for none.
-fn mark_from(origin: Origin) -> Vec<u8> {
+fn high_water_from(origin: Origin) -> Vec<u8> {
     match origin {
         Origin::Original(Progress { history: checksum @ 1.., .. }) => {
-            Mark { checksum, is_in_doubt: true }.encode()
+            HighWaterMark { checksum, is_in_doubt: true }.encode()
         }
         _ => Vec::new(),
     }
@@ -224,8 +230,10 @@ mod tests {
             let mut record = Record { checkpoint: (term == 0).then_some(checkpoint), ..Record::default() };
             record.promises.term = term;
             let bytes = encode_block(&record);
-            let mark = Mark { checksum: checksum_of(&bytes), is_in_doubt: false }.encode();
-            writes.send(Write { id: term, replaces_log: term == 0, begins: None, bytes, mark }).unwrap();
+            let high_water = HighWaterMark { checksum: checksum_of(&bytes), is_in_doubt: false }.encode();
+            writes
+                .send(Write { id: term, replaces_log: term == 0, begins: None, bytes, high_water })
+                .unwrap();
         }
         drop(writes);
         Disk::open(folder.join("log"), folder.join("mark")).unwrap().0.serve(&unwritten, drop).unwrap();

@@ -10,9 +10,9 @@
 //! a node out of Raft until others have confirmed its log, `catch_up` informs one that missed its own removal, and
 //! `founding` starts a quorum. Only [`io`] touches a file.
 //!
-//! The host reads the log and the mark into a [`Recovered`], passes every waiting [`Input`] to [`Quorum::handle`],
-//! then calls [`Quorum::poll`] and carries out the [`Output`]s. It polls again after more input, while
-//! [`Quorum::has_work`], and at [`Quorum::deadline`]. A node with no log joins when a leader calls it.
+//! The host reads the log and the high-water mark into a [`Recovered`], passes every waiting [`Input`] to
+//! [`Quorum::handle`], then calls [`Quorum::poll`] and carries out the [`Output`]s. It polls again after more input,
+//! while [`Quorum::has_work`], and at [`Quorum::deadline`]. A node with no log joins when a leader calls it.
 
 mod adapter;
 mod catch_up;
@@ -79,7 +79,7 @@ pub enum Input {
     },
     /// The members that a person has said are gone for good. Due with each [`Input::Directory`], if there can be any.
     GivenUp(BTreeMap<MemberId, ForgetId>),
-    /// This write and all before it are durable, and its mark is in place.
+    /// This write and all before it are durable, and its high-water mark is in place.
     Written(WriteId),
 }
 
@@ -89,7 +89,7 @@ pub enum Output {
     Write(Write),
 }
 
-/// Writes are carried out in order: the log is synced, then the mark is set, then [`Input::Written`].
+/// Writes are carried out in order: the log is synced, then the high-water mark is set, then [`Input::Written`].
 /// Appends may share the sync of the write before them, under the last one's mark.
 #[derive(Clone, Debug)]
 pub struct Write {
@@ -99,7 +99,7 @@ pub struct Write {
     /// The log that they replace is of a lineage before this one, and is kept under another name.
     pub begins: Option<Lineage>,
     pub bytes: Vec<u8>,
-    pub mark: Vec<u8>,
+    pub high_water: Vec<u8>,
 }
 
 pub struct Quorum<M: Machine> {

@@ -1,7 +1,8 @@
-//! The bytes of a node's log and mark.
+//! The bytes of a node's log and high-water mark.
 //!
 //! Both are made of [checksummed blocks](ebb_files::block), whose values begin with a version
-//! byte. A log is a run of [`Record`]s. A [`Mark`] names the last record synced, and so stands for a vote and a log position.
+//! byte. A log is a run of [`Record`]s. A [`HighWaterMark`] names the last record synced, and so stands for a vote and
+//! a log position.
 //!
 //! Several records may share a sync, and a loss of power may keep any of their sectors. So after each sync comes a
 //! *trailer*, a block with only the version, which shows that all before it was once whole. A gap is damage if a trailer
@@ -21,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::membership::{Membership, NodeId};
 
 pub(crate) const BLOCK: BlockFormat = BlockFormat { tag: *b"EbbQ", seed: 0 };
-/// Version 2 added [`Record::has_lost_writes`], and version 3 trailers and [`Mark::is_in_doubt`].
+/// Version 2 added [`Record::has_lost_writes`], and version 3 trailers and [`HighWaterMark::is_in_doubt`].
 const VERSION: u8 = 3;
 const TRAILER_BODY: &[u8] = &[VERSION];
 
@@ -72,14 +73,14 @@ pub(crate) struct Record {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Mark {
+pub(crate) struct HighWaterMark {
     /// Of the last record synced.
     pub checksum: u64,
-    /// The node's log wasn't confirmed then. Such a mark exposes an older log, but vouches for none.
+    /// The node's log wasn't confirmed then. Such a high-water mark exposes an older log, but vouches for none.
     pub is_in_doubt: bool,
 }
 
-impl Mark {
+impl HighWaterMark {
     /// The flag is there only if it is set.
     pub fn encode(self) -> Vec<u8> {
         if self.is_in_doubt { encode_block(&(self.checksum, true)) } else { encode_block(&self.checksum) }
@@ -127,11 +128,11 @@ fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, LogError> {
 /// How far a node can rely on what it read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Integrity {
-    /// The log matches the mark, or there is no log and so a new node.
+    /// The log matches the high-water mark, or there is no log and so a new node.
     Whole,
-    /// No mark vouches for the log.
+    /// No high-water mark vouches for the log.
     Unconfirmed,
-    /// The log falls short of the mark or is damaged, or was found so at an earlier start.
+    /// The log falls short of the high-water mark or is damaged, or was found so at an earlier start.
     Lost,
 }
 
@@ -140,13 +141,14 @@ pub enum Integrity {
 pub struct Recovered {
     /// The whole log, folded into one record.
     pub(crate) state: Option<Record>,
-    /// What the next record follows. It is the mark, which stays until the next sync, unless the log falls short of that.
+    /// What the next record follows. It is the high-water mark, which stays until the next sync, unless the log falls
+    /// short of that.
     pub(crate) last_checksum: u64,
     pub integrity: Integrity,
     /// The file itself shows the loss, so it is worth keeping for a person to look at.
     pub is_damaged: bool,
     pub intact_bytes: usize,
-    /// The records after the one that the mark names. Their sync may have failed, so the host writes them again
+    /// The records after the one that the high-water mark names. Their sync may have failed, so the host writes them again
     /// and syncs them before the coordinator starts. If this is `None`, the host leaves the file alone, and
     /// the node's first write replaces it.
     pub unproved: Option<Range<usize>>,
@@ -157,10 +159,11 @@ pub struct Recovered {
 
 impl Recovered {
     /// Pass an empty slice for a file that is missing.
-    pub fn read(log: &[u8], mark: &[u8]) -> Result<Self, LogError> {
-        let mark = Mark::decode(mark);
-        let (mark, is_in_doubt) = (mark.map(|it| it.checksum), mark.is_some_and(|it| it.is_in_doubt));
-        let (mut state, mut intact_bytes, mut last_checksum, mut meets_mark) = (None, 0, 0, false);
+    pub fn read(log: &[u8], high_water: &[u8]) -> Result<Self, LogError> {
+        let high_water = HighWaterMark::decode(high_water);
+        let (high_water, is_in_doubt) =
+            (high_water.map(|it| it.checksum), high_water.is_some_and(|it| it.is_in_doubt));
+        let (mut state, mut intact_bytes, mut last_checksum, mut meets_high_water) = (None, 0, 0, false);
         let mut proved_bytes = None;
         while let Some(body) = BLOCK.body(&log[intact_bytes..]) {
             if body == TRAILER_BODY {
@@ -169,11 +172,11 @@ impl Recovered {
             }
             let record: Record = decode(body)?;
             last_checksum = checksum_of(&log[intact_bytes..]);
-            // The log may be ahead of the mark: nothing is answered between a sync and its mark.
-            meets_mark |= mark == Some(last_checksum) || mark == Some(record.follows);
+            // The log may be ahead of the high-water mark: nothing is answered between a sync and its mark.
+            meets_high_water |= high_water == Some(last_checksum) || high_water == Some(record.follows);
             state = Some(fold(state, record).ok_or(LogError::Senseless)?);
             intact_bytes += HEADER_BYTES + body.len();
-            if mark == Some(last_checksum) || !Guard::RewriteCoordinatorLog.holds() {
+            if high_water == Some(last_checksum) || !Guard::RewriteCoordinatorLog.holds() {
                 proved_bytes = Some(intact_bytes);
             }
         }
@@ -182,17 +185,18 @@ impl Recovered {
             is_torn && (intact_bytes..log.len()).any(|at| BLOCK.body(&log[at..]).is_some_and(follows_a_sync))
         };
         let is_damaged = match state {
-            Some(_) => !meets_mark && (mark.is_some() || was_synced()),
+            Some(_) => !meets_high_water && (high_water.is_some() || was_synced()),
             None => !log.is_empty(),
         };
         let integrity = match &state {
             None => Integrity::Whole,
             Some(state) if is_damaged || state.has_lost_writes => Integrity::Lost,
-            Some(_) if meets_mark && !is_in_doubt => Integrity::Whole,
+            Some(_) if meets_high_water && !is_in_doubt => Integrity::Whole,
             Some(_) => Integrity::Unconfirmed,
         };
         let unproved = proved_bytes.filter(|_| !is_torn && !is_damaged).map(|proved| proved..intact_bytes);
-        let last_checksum = mark.filter(|_| meets_mark || state.is_none()).unwrap_or(last_checksum);
+        let last_checksum =
+            high_water.filter(|_| meets_high_water || state.is_none()).unwrap_or(last_checksum);
         Ok(Self { state, last_checksum, integrity, is_damaged, intact_bytes, unproved, is_copy: false })
     }
 }
@@ -217,7 +221,7 @@ fn fold(state: Option<Record>, record: Record) -> Option<Record> {
 #[cfg(test)]
 ebb_pins::pin! {
     postcard: Record, crate::message::PeerMessage;
-    "a mark": Mark { checksum: 1, is_in_doubt: true }.encode();
+    "a mark": HighWaterMark { checksum: 1, is_in_doubt: true }.encode();
     "a trailer": trailer();
 }
 
@@ -226,7 +230,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_log_and_a_mark_of_version_1_are_read() {
+    fn a_log_and_a_high_water_mark_of_version_1_are_read() {
         let checkpoint = Some(Checkpoint { membership: Membership::sole(1), ..Checkpoint::default() });
         let log =
             BLOCK.encode(&(1u8, 0u64, Promises::default(), 0u64, &checkpoint, Vec::<StoredEntry>::new()));

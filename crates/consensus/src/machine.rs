@@ -34,7 +34,7 @@ pub trait Machine: Default {
     /// The voters that the leader steers toward. With `None` it keeps the present ones.
     fn voter_target(&self) -> Option<&BTreeSet<MemberId>>;
 
-    /// Everyone who could be a voter. A sole voter with no mark asks them all for a later quorum.
+    /// Everyone who could be a voter. A sole voter with no high-water mark asks them all for a later quorum.
     fn members(&self) -> BTreeSet<MemberId>;
 
     /// Those who may show that this state is old. The quorum resumes from it only once each has answered, or is given up.

@@ -9,8 +9,8 @@ use crate::{Recovered, Write};
 const SECTOR_BYTES: usize = 32;
 
 /// Opens the log as a start does.
-pub fn open(log: &mut Vec<u8>, mark: &[u8]) -> Recovered {
-    let found = Recovered::read(log, mark).expect("it is the node's own log");
+pub fn open(log: &mut Vec<u8>, high_water: &[u8]) -> Recovered {
+    let found = Recovered::read(log, high_water).expect("it is the node's own log");
     if let Some(unproved) = &found.unproved {
         log.truncate(unproved.end);
         note_sync(log);
@@ -44,7 +44,7 @@ fn tear(log: &mut Vec<u8>, appends: &[Write], random: &mut impl Rng) {
     }
 }
 
-/// Loses, tears or keeps what a process was writing when it stopped. Returns the mark, if that had moved on.
+/// Loses, tears or keeps what a process was writing when it stopped. Returns the high-water mark, if that had moved on.
 pub fn crash(log: &mut Vec<u8>, unwritten: &[Write], random: &mut impl Rng) -> Option<Vec<u8>> {
     let begun = &unwritten[..random.random_range(0..=unwritten.len())];
     let Some(new_file) = begun.iter().rposition(|write| write.replaces_log) else {
@@ -55,6 +55,6 @@ pub fn crash(log: &mut Vec<u8>, unwritten: &[Write], random: &mut impl Rng) -> O
         return None;
     };
     begun[new_file..].iter().for_each(|write| store(log, write));
-    // Only appends share a sync, so the write before a new file was finished, mark and all.
-    begun[..new_file].last().map(|finished| finished.mark.clone())
+    // Only appends share a sync, so the write before a new file was finished, high-water mark and all.
+    begun[..new_file].last().map(|finished| finished.high_water.clone())
 }

@@ -10,7 +10,7 @@ use raft::{ReadState, StateRole};
 
 use crate::adapter::Raft;
 use crate::log::{
-    Integrity, LogError, LogPosition, Mark, Promises, Record, StoredEntry, checksum_of, encode_block,
+    HighWaterMark, Integrity, LogError, LogPosition, Promises, Record, StoredEntry, checksum_of, encode_block,
 };
 use crate::membership::{Membership, NodeId, member_of};
 use crate::message::{Body, PeerMessage};
@@ -44,7 +44,7 @@ pub(crate) struct Node<M: Machine> {
     pub lineage: Lineage,
     /// The file has entries of an earlier lineage, until the next write.
     has_earlier_log: bool,
-    /// Its mark vouches for its log only while this is `Whole`.
+    /// Its high-water mark vouches for its log only while this is `Whole`.
     pub integrity: Integrity,
     /// It leads an idle cluster.
     pub is_idle: bool,
@@ -242,10 +242,11 @@ impl<M: Machine> Node<M> {
         let id = self.last_write;
         self.pending.push_back(PendingWrite { id, ready: 0, term: promises.term, messages: Vec::new() });
         self.last_checksum = checksum_of(&bytes);
-        let mark =
-            Mark { checksum: self.last_checksum, is_in_doubt: self.integrity != Integrity::Whole }.encode();
+        let high_water =
+            HighWaterMark { checksum: self.last_checksum, is_in_doubt: self.integrity != Integrity::Whole }
+                .encode();
         let begins = std::mem::take(&mut self.has_earlier_log).then_some(self.lineage);
-        self.outputs.push(Output::Write(Write { id, replaces_log, begins, bytes, mark }));
+        self.outputs.push(Output::Write(Write { id, replaces_log, begins, bytes, high_water }));
     }
 
     fn check_against_last_write(&mut self, now: Promises) {

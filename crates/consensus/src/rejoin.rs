@@ -11,8 +11,8 @@
 //!    flight. The best log among them is the floor.
 //!
 //! Voters that are empty, or know that their logs lost something, prove nothing. Nor does one of the logs that no
-//! mark vouches for, since any one of them may be an old copy. If the rest don't meet every majority, a commit may
-//! be gone from every log, so there is no floor, and the quorum must be restarted.
+//! high-water mark vouches for, since any one of them may be an old copy. If the rest don't meet every majority, a
+//! commit may be gone from every log, so there is no floor, and the quorum must be restarted.
 //!
 //! A disk that shows a sole voter may date from the group's first moments, and nothing that others say can prove that
 //! it doesn't. So no comparison gives it a floor. It asks everyone that it has heard of, since a later quorum may take

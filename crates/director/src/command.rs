@@ -63,8 +63,8 @@ pub(crate) enum Step {
     Split {
         count: u32,
     },
-    /// `ebb recover`. `newest_epoch` is the highest in any member's log or marks. Each shard comes with the epoch that was
-    /// active when the decision was made.
+    /// `ebb recover`. `newest_epoch` is the highest in any member's log or high-water marks. Each shard comes with the
+    /// epoch that was active when the decision was made.
     Decide {
         newest_epoch: EpochNumber,
         shards: Vec<(ForcedEpoch, Option<EpochNumber>, Decision)>,

@@ -5,8 +5,8 @@
 //!     ports/PORT             a link to the folder that the port is reserved for
 //!     ports/home-*           a link to a home whose ports have been reserved
 //!     marks/HASH/owner       a link to a host's folder
-//!     marks/HASH/ID-MEMBER/  a member's marks, by its cluster's id and its own
-//!     marks/HASH/controller  a controller's mark
+//!     marks/HASH/ID-MEMBER/  a member's high-water marks, by its cluster's id and its own
+//!     marks/HASH/controller  a controller's high-water mark
 //!     marks/HASH/last-revocation
 //!     marks/HASH/booted-at   by the orchestrator's clock, against which members check their own
 //!     marks/HASH/copies      where the host's members share out its copy bandwidth
@@ -14,8 +14,8 @@
 //!     marks/HASH/ID.json     where a cluster's members listen
 //! ```
 //!
-//! `HASH` is the [identity](ebb_files::stamp::identity) of the host's folder. So marks follow a home that is renamed or
-//! mounted elsewhere, and a copy of its files has marks of its own.
+//! `HASH` is the [identity](ebb_files::stamp::identity) of the host's folder. So high-water marks follow a home that is
+//! renamed or mounted elsewhere, and a copy of its files has marks of its own.
 //!
 //! An entry whose link leads nowhere is swept away, but for its marks: a disk that is missing may come back from a
 //! snapshot, and only they would show that.
@@ -36,7 +36,7 @@ use ebb_storage::DISK_USAGE_FILE;
 use crate::files::{create_private_dir, remove_dir};
 use crate::host_dir::{HostDir, children};
 
-const CONTROLLER_MARK: &str = "controller";
+const CONTROLLER_HIGH_WATER: &str = "controller";
 const OWNER: &str = "owner";
 
 #[derive(Clone, Debug)]
@@ -117,10 +117,10 @@ impl Memory {
     pub fn of_host(&self, host_dir: &Path) -> Result<PathBuf> {
         let identity = ebb_files::stamp::identity(&host_dir.join("lock"));
         let identity = identity.with_context(|| format!("cannot read {}", host_dir.display()))?;
-        let marks = self.folder("marks")?;
-        let host = marks.join(format!("{identity:016x}"));
+        let high_water_dir = self.folder("marks")?;
+        let host = high_water_dir.join(format!("{identity:016x}"));
         if !host.exists() {
-            let _ = migrate(&marks, host_dir, &host);
+            let _ = migrate(&high_water_dir, host_dir, &host);
             create_private_dir(&host)?;
         }
         if fs::read_link(host.join(OWNER)).is_ok_and(|owner| owner != host_dir) {
@@ -135,11 +135,11 @@ impl Memory {
         Ok(host)
     }
 
-    /// Creates a member's folder of marks if it is missing.
-    pub fn marks(&self, host_dir: &Path, cluster: ClusterId, member: MemberId) -> Result<PathBuf> {
-        let marks = marks_in(&self.of_host(host_dir)?, cluster, member);
-        create_private_dir(&marks)?;
-        Ok(marks)
+    /// Creates a member's folder of high-water marks if it is missing.
+    pub fn high_water_dir(&self, host_dir: &Path, cluster: ClusterId, member: MemberId) -> Result<PathBuf> {
+        let high_water_dir = high_water_dir_in(&self.of_host(host_dir)?, cluster, member);
+        create_private_dir(&high_water_dir)?;
+        Ok(high_water_dir)
     }
 
     /// Passes this process's variables for backups' stores to the host's pods, running ones too. Returns the file.
@@ -152,20 +152,22 @@ impl Memory {
     /// For a cluster whose data is being destroyed.
     pub fn forget_cluster(&self, host_dir: &Path, cluster: ClusterId) -> Result<()> {
         let prefix = format!("{cluster}-");
-        let is_its = |marks: &PathBuf| {
-            marks.file_name().is_some_and(|it| it.as_bytes().starts_with(prefix.as_bytes()))
+        let is_its = |high_water_dir: &PathBuf| {
+            high_water_dir.file_name().is_some_and(|it| it.as_bytes().starts_with(prefix.as_bytes()))
         };
-        children(&self.of_host(host_dir)?).filter(is_its).try_for_each(|marks| remove_dir(&marks))
+        children(&self.of_host(host_dir)?)
+            .filter(is_its)
+            .try_for_each(|high_water_dir| remove_dir(&high_water_dir))
     }
 
     /// For a home that is being deleted for good.
     pub fn forget(&self, home: &Path) {
         let is_its = |host: &PathBuf| fs::read_link(host.join(OWNER)).is_ok_and(|it| it.starts_with(home));
-        let hosts = self.folder("marks").into_iter().flat_map(|marks| children(&marks));
+        let hosts = self.folder("marks").into_iter().flat_map(|high_water_dir| children(&high_water_dir));
         hosts.filter(is_its).for_each(|host| drop(remove_dir(&host)));
     }
 
-    /// Removes what missing homes and volumes left behind, except for marks.
+    /// Removes what missing homes and volumes left behind, except for high-water marks.
     pub fn sweep(&self) {
         let entries = |name| self.folder(name).into_iter().flat_map(fs::read_dir).flatten().flatten();
         let dangles = |link: &Path| fs::read_link(link).is_ok_and(|owner| is_gone(&owner));
@@ -173,37 +175,40 @@ impl Memory {
             let _ = fs::remove_file(link);
         }
         for host in entries("marks").map(|entry| entry.path()).filter(|host| dangles(&host.join(OWNER))) {
-            let is_mark = |entry: &PathBuf| entry.is_dir() || entry.ends_with(CONTROLLER_MARK);
-            let has_marks = children(&host).any(|entry| is_mark(&entry));
-            let stays = |entry: &PathBuf| is_mark(entry) || has_marks && entry.ends_with(OWNER);
+            let is_high_water_mark =
+                |entry: &PathBuf| entry.is_dir() || entry.ends_with(CONTROLLER_HIGH_WATER);
+            let has_high_water = children(&host).any(|entry| is_high_water_mark(&entry));
+            let stays =
+                |entry: &PathBuf| is_high_water_mark(entry) || has_high_water && entry.ends_with(OWNER);
             children(&host).filter(|entry| !stays(entry)).for_each(|entry| drop(fs::remove_file(entry)));
             let _ = fs::remove_dir(&host);
         }
     }
 }
 
-pub(crate) fn marks_in(of_host: &Path, cluster: ClusterId, member: MemberId) -> PathBuf {
+pub(crate) fn high_water_dir_in(of_host: &Path, cluster: ClusterId, member: MemberId) -> PathBuf {
     of_host.join(format!("{cluster}-{member}"))
 }
 
-/// Releases without stamps filed marks by the host's path. A link stays there, since only those marks can expose a
-/// backup that such a release left.
-fn migrate(marks: &Path, host_dir: &Path, host: &Path) -> Result<()> {
-    let by_path = marks.join(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(host_dir.as_os_str().as_bytes())));
+/// Releases without stamps filed high-water marks by the host's path. A link stays there, since only those marks can
+/// expose a backup that such a release left.
+fn migrate(high_water_dir: &Path, host_dir: &Path, host: &Path) -> Result<()> {
+    let by_path =
+        high_water_dir.join(format!("{:016x}", xxhash_rust::xxh3::xxh3_64(host_dir.as_os_str().as_bytes())));
     let is_old =
         |(volume, origin): (PathBuf, Origin)| origin == Origin::Unstamped && volume.join(DATA).exists();
     if !by_path.is_symlink() {
         fs::rename(&by_path, host)?;
         symlink(host, by_path)?;
     } else if HostDir(host_dir.into()).origins().any(is_old) {
-        for mark in children(&by_path)
+        for high_water in children(&by_path)
             .filter(|it| !it.is_symlink())
             .flat_map(|member| children(&member))
             .filter(|it| it.is_file())
         {
-            let copy = host.join(mark.strip_prefix(&by_path)?);
+            let copy = host.join(high_water.strip_prefix(&by_path)?);
             create_private_dir(copy.parent().expect("it is in a member's folder"))?;
-            fs::copy(mark, copy)?;
+            fs::copy(high_water, copy)?;
         }
     }
     Ok(())
@@ -218,17 +223,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn marks_outlast_a_missing_home_and_go_with_one_that_is_deleted_for_good() {
+    fn high_water_marks_outlast_a_missing_home_and_go_with_one_that_is_deleted_for_good() {
         let scratch = tempfile::tempdir().unwrap();
         let memory = Memory::at(scratch.path().join("shm"));
         let [missing, deleted] = ["missing", "deleted"].map(|name| scratch.path().join(name));
         let files = [&missing, &deleted].map(|host| {
             fs::create_dir(host).unwrap();
-            let marks = memory.marks(host, ClusterId(1), MemberId(1)).unwrap();
+            let high_water_dir = memory.high_water_dir(host, ClusterId(1), MemberId(1)).unwrap();
             let files = [
-                marks.join("storage"),
-                marks.with_file_name(CONTROLLER_MARK),
-                marks.with_file_name("copies"),
+                high_water_dir.join("storage"),
+                high_water_dir.with_file_name(CONTROLLER_HIGH_WATER),
+                high_water_dir.with_file_name("copies"),
             ];
             files.iter().for_each(|file| fs::write(file, "x").unwrap());
             files
@@ -241,34 +246,36 @@ mod tests {
     }
 
     #[test]
-    fn marks_follow_a_renamed_folder_and_not_its_path() {
+    fn high_water_marks_follow_a_renamed_folder_and_not_its_path() {
         let scratch = tempfile::tempdir().unwrap();
         let memory = Memory::at(scratch.path().join("shm"));
         let [before, now] = ["before", "now"].map(|name| scratch.path().join(name));
         fs::create_dir(&before).unwrap();
-        let marks = memory.of_host(&before).unwrap();
+        let high_water_dir = memory.of_host(&before).unwrap();
         fs::rename(&before, &now).unwrap();
         fs::create_dir(&before).unwrap();
-        assert_ne!(memory.of_host(&before).unwrap(), marks);
-        assert_eq!(memory.of_host(&now).unwrap(), marks);
-        assert_eq!(fs::read_link(marks.join(OWNER)).unwrap(), now);
+        assert_ne!(memory.of_host(&before).unwrap(), high_water_dir);
+        assert_eq!(memory.of_host(&now).unwrap(), high_water_dir);
+        assert_eq!(fs::read_link(high_water_dir.join(OWNER)).unwrap(), now);
     }
 
     #[test]
-    fn a_destroyed_cluster_takes_the_marks_of_its_former_members_too() {
+    fn a_destroyed_cluster_takes_the_high_water_marks_of_its_former_members_too() {
         let scratch = tempfile::tempdir().unwrap();
         let (memory, host) = (Memory::at(scratch.path().join("shm")), scratch.path());
-        let marks = [(1, 1), (1, 2), (2, 1)]
-            .map(|(cluster, member)| memory.marks(host, ClusterId(cluster), MemberId(member)).unwrap());
+        let high_water_dir = [(1, 1), (1, 2), (2, 1)].map(|(cluster, member)| {
+            memory.high_water_dir(host, ClusterId(cluster), MemberId(member)).unwrap()
+        });
         memory.forget_cluster(host, ClusterId(1)).unwrap();
-        assert_eq!(marks.map(|folder| folder.exists()), [false, false, true]);
+        assert_eq!(high_water_dir.map(|folder| folder.exists()), [false, false, true]);
     }
 
     #[test]
     fn a_folder_that_leads_elsewhere_is_refused() {
         let scratch = tempfile::tempdir().unwrap();
         symlink(scratch.path(), scratch.path().join("shm")).unwrap();
-        let refusal = Memory::at(scratch.path().join("shm")).marks(scratch.path(), ClusterId(1), MemberId(1));
+        let refusal =
+            Memory::at(scratch.path().join("shm")).high_water_dir(scratch.path(), ClusterId(1), MemberId(1));
         assert!(refusal.unwrap_err().to_string().contains("for this user alone"));
     }
 }

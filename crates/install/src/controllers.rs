@@ -213,9 +213,9 @@ fn note_surroundings(home: &Home, setup: &Setup) {
     if std::fs::read_to_string(home.advertise_file()).ok().as_ref() != Some(&ip) {
         let _ = ebb_files::replace(&home.advertise_file(), ip.as_bytes());
     }
-    if let Ok(marks) = Memory::of_this_user().of_host(&home.orchestrator_dir()) {
-        let _ = std::fs::remove_file(home.marks_link());
-        let _ = std::os::unix::fs::symlink(marks, home.marks_link());
+    if let Ok(high_water_dir) = Memory::of_this_user().of_host(&home.orchestrator_dir()) {
+        let _ = std::fs::remove_file(home.high_water_link());
+        let _ = std::os::unix::fs::symlink(high_water_dir, home.high_water_link());
     }
 }
 

@@ -159,7 +159,7 @@ fn run(folder: &Path, keeps_dedup_records: bool) {
         let options = Options {
             dir: home.path().join(format!("data-{id}")),
             origin: Default::default(),
-            marks_dir: home.path().join(format!("marks-{id}")),
+            high_water_dir: home.path().join(format!("marks-{id}")),
             cluster: ClusterId(1),
             member,
             boot: BOOT,

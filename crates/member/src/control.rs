@@ -167,7 +167,8 @@ fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     let clock = member.machine_clock(core.now());
     core.set_machine_clock(clock);
     if core.is_survey_due()
-        && let Ok(text) = std::fs::read(member.launch.marks.with_file_name(ebb_protocol::launch::BOOTED_AT))
+        && let Ok(text) =
+            std::fs::read(member.launch.high_water_dir.with_file_name(ebb_protocol::launch::BOOTED_AT))
         && let Ok(second) = serde_json::from_slice(&text)
     {
         core.set_boot_time(Duration::from_secs(second));

@@ -63,7 +63,7 @@ impl Member {
             Identity { member: launch.member, boot, address: launch.address, config: launch.config };
         let mut core = Core::new(identity, store, Features::of_process().clone());
         core.recall(Notes {
-            commits: note::CommitsNote::open(&launch.marks).read(),
+            commits: note::CommitsNote::open(&launch.high_water_dir).read(),
             neighbours_commits: note::neighbours_commits(&launch).read(),
             map_version: note::map_version(&launch).read(),
         });
@@ -108,7 +108,8 @@ impl Member {
     }
 
     pub async fn pump(self: Rc<Self>, batching: Arc<Batching>) -> Infallible {
-        let (mut outputs, mut commits) = (Outputs::default(), note::CommitsNote::open(&self.launch.marks));
+        let (mut outputs, mut commits) =
+            (Outputs::default(), note::CommitsNote::open(&self.launch.high_water_dir));
         let (mut timer, mut due) = (pin!(sleep(Time::ZERO)), Some(Time::ZERO));
         loop {
             tokio::select! {

@@ -66,7 +66,7 @@ impl NeighboursNote {
     }
 }
 
-/// What the member knows to be committed. It is among the marks, and so outlives the member's disk.
+/// What the member knows to be committed. It is among the high-water marks, and so outlives the member's disk.
 pub struct CommitsNote {
     all: Note<BTreeMap<ShardId, Position>>,
     recent: Note<BTreeMap<ShardId, Position>>,
@@ -74,8 +74,8 @@ pub struct CommitsNote {
 }
 
 impl CommitsNote {
-    pub fn open(marks: &Path) -> Self {
-        let [all, recent] = ["commits", "recent-commits"].map(|name| Note::at(marks.join(name)));
+    pub fn open(high_water_dir: &Path) -> Self {
+        let [all, recent] = ["commits", "recent-commits"].map(|name| Note::at(high_water_dir.join(name)));
         Self { has_recent: recent.path.exists(), all, recent }
     }
 
@@ -113,9 +113,9 @@ pub fn neighbours_commits(launch: &MemberLaunch) -> NeighboursNote {
     NeighboursNote(["neighbours", "neighbours-2"].map(|name| Note::at(launch.volume.join(name))))
 }
 
-/// What the pace has found out. It is among the marks, since writing it must not wait for the disk.
+/// What the pace has found out. It is among the high-water marks, since writing it must not wait for the disk.
 pub fn pace(launch: &MemberLaunch) -> Note<Pace> {
-    Note::at(launch.marks.join("pace"))
+    Note::at(launch.high_water_dir.join("pace"))
 }
 
 /// Where the backups go for which it keeps its logs.

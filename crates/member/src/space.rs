@@ -25,7 +25,10 @@ impl Space {
     pub fn new(launch: &MemberLaunch) -> Arc<Space> {
         Arc::new(Space {
             account: Mutex::default(),
-            meter: SpaceMeter::new(&launch.volume, launch.marks.parent().unwrap_or(&launch.marks)),
+            meter: SpaceMeter::new(
+                &launch.volume,
+                launch.high_water_dir.parent().unwrap_or(&launch.high_water_dir),
+            ),
             owner: (launch.cluster, launch.member),
             next_copy: AtomicU64::new(0),
         })

@@ -72,7 +72,7 @@ fn host_memory() -> u64 {
 
 fn serve(launch: MemberLaunch) -> anyhow::Result<std::convert::Infallible> {
     let keyring = ebb_tls::Keyring::of_host(&launch.host_folder)?;
-    let volume = Volume::lock(&launch.volume, &launch.marks)?;
+    let volume = Volume::lock(&launch.volume, &launch.high_water_dir)?;
     let launch = MemberLaunch { volume: ".".into(), ..launch };
     huge_pages::suit_folder(&volume.data);
     let boot = BootId(rand::random());
@@ -107,7 +107,7 @@ fn open_store(
     DiskStore::open(Options {
         dir: launch.volume.join(ebb_protocol::launch::DATA),
         origin: volume.origin,
-        marks_dir: launch.marks.clone(),
+        high_water_dir: launch.high_water_dir.clone(),
         cluster: launch.cluster,
         member: launch.member,
         boot,

@@ -47,7 +47,7 @@ pub struct Volume {
     /// Where it is expected.
     pub data: PathBuf,
     opened: File,
-    marks: PathBuf,
+    high_water_dir: PathBuf,
     stamp: Mutex<TimedStamp>,
     pub origin: Origin,
     /// Of the files that were found. It runs while the log is read.
@@ -56,13 +56,14 @@ pub struct Volume {
 
 impl Volume {
     /// Also makes it the working directory. Files are opened from there, so none is on a disk that is mounted over it.
-    pub fn lock(path: &Path, marks: &Path) -> anyhow::Result<Volume> {
+    pub fn lock(path: &Path, high_water_dir: &Path) -> anyhow::Result<Volume> {
         let lock = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         lock.lock().context("cannot lock the volume")?;
-        Self::read(lock, path, marks).with_context(|| format!("cannot open the data in {}", path.display()))
+        Self::read(lock, path, high_water_dir)
+            .with_context(|| format!("cannot open the data in {}", path.display()))
     }
 
-    fn read(lock: File, path: &Path, marks: &Path) -> io::Result<Volume> {
+    fn read(lock: File, path: &Path, high_water_dir: &Path) -> io::Result<Volume> {
         rustix::process::fchdir(&lock)?;
         let data = Path::new(DATA);
         if !data.try_exists()? {
@@ -77,10 +78,18 @@ impl Volume {
             Origin::Copy => [Path::new("."), data].into_iter().try_for_each(ebb_storage::unshare)?,
         }
         let stamp = Mutex::new(TimedStamp { stamp, advanced: Instant::now() });
-        let synced = SyncedTables::read(marks, &opened.metadata()?);
+        let synced = SyncedTables::read(high_water_dir, &opened.metadata()?);
         let sync = move || sync_found(synced.filter(|_| matches!(origin, Origin::Original(_))));
         let syncing = Some(std::thread::Builder::new().name("ebb-sync".into()).spawn(sync)?);
-        Ok(Volume { _lock: lock, data: path.join(DATA), opened, marks: marks.into(), stamp, origin, syncing })
+        Ok(Volume {
+            _lock: lock,
+            data: path.join(DATA),
+            opened,
+            high_water_dir: high_water_dir.into(),
+            stamp,
+            origin,
+            syncing,
+        })
     }
 
     /// Goes on for as long as the process lives. The store is open, so a copy has its new disk id. The member and its
@@ -117,8 +126,10 @@ impl Volume {
                 due = Instant::now() + STAMP_EVERY;
                 self.warn_once(self.note(&progress).map(|noted| stamped = Some(noted)), &has_warned);
                 // Without it, the next start only takes longer.
-                let _ =
-                    self.opened.metadata().and_then(|folder| SyncedTables::of(&folder).write(&self.marks));
+                let _ = self
+                    .opened
+                    .metadata()
+                    .and_then(|folder| SyncedTables::of(&folder).write(&self.high_water_dir));
             }
         }
     }

@@ -17,7 +17,7 @@ use ebb_protocol::store::{ReplicaState, Store, SyncId};
 use ebb_protocol::waits::{Load, Sidelined};
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
 use ebb_replication::{CopyRequest, CopyStream, Message, Output};
-use ebb_storage::{Mark, MemoryCopy, MemoryDisk, MemoryStore};
+use ebb_storage::{HighWaterMark, MemoryCopy, MemoryDisk, MemoryStore};
 use rand::Rng;
 
 use crate::client::Request;
@@ -40,7 +40,7 @@ pub struct Member {
     pub spec: MemberSpec,
     /// These four are as its last process left them.
     pub disk: MemoryDisk,
-    pub mark: Option<Mark>,
+    pub high_water: Option<HighWaterMark>,
     pub commits: BTreeMap<ShardId, Position>,
     pub map_version: u64,
     pub neighbours_commits: BTreeMap<ShardId, Position>,
@@ -153,7 +153,7 @@ impl<H: Hardware> World<H> {
         for spec in specs.iter().cloned() {
             let member = Member {
                 disk: MemoryDisk::empty(DiskId(self.random.random())),
-                mark: None,
+                high_water: None,
                 commits: BTreeMap::new(),
                 map_version: 0,
                 synced_map_version: 0,
@@ -188,7 +188,7 @@ impl<H: Hardware> World<H> {
             return;
         }
         let address = self.hardware.address(id, boot);
-        let store = MemoryStore::open(member.disk.clone(), member.mark.clone(), boot);
+        let store = MemoryStore::open(member.disk.clone(), member.high_water.clone(), boot);
         let identity = Identity { member: id, boot, address, config: Default::default() };
         let mut core = Core::new(identity, store, Features::default());
         let (commits, neighbours_commits) = (member.commits.clone(), member.neighbours_commits.clone());
@@ -221,8 +221,8 @@ impl<H: Hardware> World<H> {
             member.commits = process.core.commits().all().clone();
             member.neighbours_commits = process.core.neighbours().heard().clone();
             member.map_version = process.core.map_version();
-            let (disk, mark) = process.core.store().clone().crash(0);
-            (member.disk, member.mark) = (disk, Some(mark));
+            let (disk, high_water) = process.core.store().clone().crash(0);
+            (member.disk, member.high_water) = (disk, Some(high_water));
         }
     }
 

@@ -96,8 +96,9 @@ impl Endpoint {
         endpoint.with_cuts_beside(&launch.directory).only_from(launch.address.ip())
     }
 
-    /// Dials only while this machine has this address. A copy of a running machine has the same boot ids and marks, so
-    /// peers can't tell it from the original. It has no connection and can't be dialled, so this shuts it out.
+    /// Dials only while this machine has this address. A copy of a running machine has the same boot ids and high-water
+    /// marks, so peers can't tell it from the original. It has no connection and can't be dialled, so this shuts it
+    /// out.
     pub fn only_from(self, ip: IpAddr) -> Self {
         Self { own_ip: Some(ip), ..self }
     }

@@ -20,12 +20,13 @@ pub const MIRROR: &str = "mirror";
 /// copied from. The host makes the file, and the member removes it.
 pub const TAKEN_OVER: &str = "taken-over";
 
-/// The file in [`MemberLaunch::marks`] that says how far a coordinator's log went.
-pub const COORDINATOR_MARK: &str = "coordinator";
-/// An empty file among the marks. The log ended in a broken frame, and no mark showed that it was never synced.
+/// The file in [`MemberLaunch::high_water_dir`] that says how far a coordinator's log went.
+pub const COORDINATOR_HIGH_WATER: &str = "coordinator";
+/// An empty file among the high-water marks. The log ended in a broken frame, and no mark showed that it was never synced.
 pub const BROKEN_END: &str = "broken-end";
 
-/// A file beside [`MemberLaunch::marks`], with the Unix second in which the machine booted by the orchestrator's clock.
+/// A file beside [`MemberLaunch::high_water_dir`], with the Unix second in which the machine booted by the
+/// orchestrator's clock.
 pub const BOOTED_AT: &str = "booted-at";
 
 /// A member that can't run with its configuration exits with this code.
@@ -49,8 +50,9 @@ pub struct MemberLaunch {
     pub volume: PathBuf,
     /// A folder for this member alone, in the host's memory: it outlives pods, but not a reboot. The folder
     /// above it is common to the members of this host.
-    pub marks: PathBuf,
-    /// A [`Directory`] that the host keeps current, replacing it atomically. If the folder above `marks` has a
+    #[serde(rename = "marks")]
+    pub high_water_dir: PathBuf,
+    /// A [`Directory`] that the host keeps current, replacing it atomically. If the folder above `high_water_dir` has a
     /// [copy](Directory::copy_in), that one is newer.
     pub directory: PathBuf,
     /// The folder that has its host's identity.

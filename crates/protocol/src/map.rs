@@ -238,7 +238,8 @@ impl From<SocketAddr> for GatewayAddress {
 /// What bears on a shard's epochs, besides its record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Caveat {
-    /// Members that the leader has yet to hear may know of later commits, or of a later epoch. Only a mark is proof meanwhile.
+    /// Members that the leader has yet to hear may know of later commits, or of a later epoch. Only a high-water mark
+    /// is proof meanwhile.
     CommitsLag,
     PassedOver(PassedOver),
     /// Its next primary needs this entry too, after an unaided restart of the quorum.

@@ -336,10 +336,10 @@ pub trait Store {
     /// back from it since the exclusion. Reading goes on in the background, so a first call may fail where a later one passes.
     fn is_on_disk(&mut self, shard: ShardId, since: Exclusion) -> bool;
     /// Whether the disk is known to hold all that `boot` ever synced: it is this boot, or each start since
-    /// then found the disk matching its mark.
+    /// then found the disk matching its high-water mark.
     fn is_unbroken_since(&self, boot: BootId) -> bool;
     /// A start that finds synced changes missing, because the log is damaged before its end or is behind its
-    /// mark, keeps what is sound and durably takes a new id.
+    /// high-water mark, keeps what is sound and durably takes a new id.
     fn disk_id(&self) -> DiskId;
     /// The entries that such a start found past the damage. They outlive the process, and follow no split.
     fn fragments(&self) -> &Fragments;

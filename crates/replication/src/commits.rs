@@ -1,7 +1,7 @@
 //! The latest entry of each shard that a member knows to be committed, whether or not its disk still has it.
 //!
-//! It learns that from its own replicas, from the map, and from the mark that its last process left. All of these trail
-//! the acknowledgements, so they can show that a log is old, but never that it is current.
+//! It learns that from its own replicas, from the map, and from the high-water mark that its last process left. All of
+//! these trail the acknowledgements, so they can show that a log is old, but never that it is current.
 
 use std::collections::{BTreeMap, BTreeSet};
 

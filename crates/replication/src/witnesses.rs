@@ -5,7 +5,7 @@
 //!
 //! | The old epoch | It is enough to have |
 //! | --- | --- |
-//! | Any | One witness whose mark shows that its disk is current |
+//! | Any | One witness whose high-water mark shows that its disk is current |
 //! | Took no writes | One witness. Or any log with its first entry, once every replica is sealed or has restarted |
 //! | Took writes | Every replica as a witness, but for those that a person has given up |
 //!
@@ -54,9 +54,9 @@ pub(crate) fn required_position(
     let witnesses = Vec::from_iter(replicas.iter().filter_map(witness));
     let furthest = witnesses.iter().map(|witness| witness.last).max();
     let have_all_answered = replicas.iter().all(|replica| matches!(word_of(replica), Word::Answered(_)));
-    let has_mark = witnesses.iter().any(|witness| witness.unbroken);
+    let has_high_water = witnesses.iter().any(|witness| witness.unbroken);
 
-    let required = if has_mark || !Guard::TwoRestartedWitnesses.holds() && furthest.is_some() {
+    let required = if has_high_water || !Guard::TwoRestartedWitnesses.holds() && furthest.is_some() {
         furthest
     } else if context.commits_lag && Guard::MostMembersAreHeard.holds() {
         None

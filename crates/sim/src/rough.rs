@@ -52,7 +52,7 @@ pub fn rough(seed: u64) -> Result<Summary, Broken> {
                 let is_one_of_three = coordinators == 3 && world.checks.voters.contains(&primary);
                 world.strike(Fault::Disk(DiskFault::Empty), primary);
                 loss = world.process(primary).is_none().then_some((now, epoch));
-                let has_lost_power = world.members.values().all(|member| member.marks.quorum.is_empty());
+                let has_lost_power = world.members.values().all(|member| member.high_water.quorum.is_empty());
                 needs_restart = is_one_of_three && has_lost_power;
             }
             None => {}

@@ -30,7 +30,7 @@ pub use self::copies::MemoryCopy;
 use self::holes::Holes;
 use self::misses::Misses;
 use self::read_back::ReadBack;
-use crate::mark::{Found, Mark, Reach};
+use crate::high_water::{Found, HighWaterMark, Reach};
 use crate::memtable::{self, Memtable};
 use crate::row;
 use crate::rules;
@@ -236,7 +236,7 @@ pub struct MemoryStore {
     durable: MemoryDisk,
     visible: MemoryDisk,
     unsynced: VecDeque<(SyncId, ShardId, Change)>,
-    mark: Mark,
+    high_water: HighWaterMark,
 
     released: BTreeSet<ShardId>,
     capped: BTreeSet<ShardId>,
@@ -255,23 +255,23 @@ pub struct MemoryStore {
 }
 
 impl MemoryStore {
-    /// Starts a process on `disk`. A reboot of the host loses the mark.
-    pub fn open(mut disk: MemoryDisk, mark: Option<Mark>, boot: BootId) -> Self {
+    /// Starts a process on `disk`. A reboot of the host loses the high-water mark.
+    pub fn open(mut disk: MemoryDisk, high_water: Option<HighWaterMark>, boot: BootId) -> Self {
         let damaged = std::mem::take(&mut disk.log_damaged);
         let found =
             Found { disk: disk.id, reach: disk.reach, damaged, is_copy: std::mem::take(&mut disk.is_copy) };
-        if Mark::must_rewrite(mark.as_ref(), found) {
+        if HighWaterMark::must_rewrite(high_water.as_ref(), found) {
             disk.on_device = None;
         }
-        let mut mark = Mark::begin(mark, found, boot);
-        disk.id = mark.disk;
+        let mut high_water = HighWaterMark::begin(high_water, found, boot);
+        disk.id = high_water.disk;
         disk.reach = Reach { boot, syncs: disk.reach.syncs + 1 };
-        mark.synced = disk.reach;
+        high_water.synced = disk.reach;
         Self {
             durable: disk.clone(),
             visible: disk,
             unsynced: VecDeque::new(),
-            mark,
+            high_water,
             set_aside: Vec::new(),
             released: BTreeSet::new(),
             capped: BTreeSet::new(),
@@ -312,7 +312,7 @@ impl MemoryStore {
         self.synced += 1;
         self.keep(self.unsynced.partition_point(|(sync, ..)| *sync <= self.synced));
         self.durable.reach.syncs += 1;
-        self.mark.synced = self.durable.reach;
+        self.high_water.synced = self.durable.reach;
         true
     }
 
@@ -336,9 +336,9 @@ impl MemoryStore {
     }
 
     /// What a crash leaves if the first `kept` unsynced changes reached the disk.
-    pub fn crash(mut self, kept: usize) -> (MemoryDisk, Mark) {
+    pub fn crash(mut self, kept: usize) -> (MemoryDisk, HighWaterMark) {
         self.keep(kept.min(self.unsynced.len()));
-        (self.durable, self.mark)
+        (self.durable, self.high_water)
     }
 
     /// Trims a full replica's log to its commit point, unless it is held. A real store does this inside
@@ -631,7 +631,7 @@ impl Store for MemoryStore {
     }
 
     fn is_unbroken_since(&self, boot: BootId) -> bool {
-        self.mark.is_unbroken_since(boot)
+        self.high_water.is_unbroken_since(boot)
     }
 
     fn disk_id(&self) -> DiskId {

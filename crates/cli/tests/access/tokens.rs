@@ -291,7 +291,7 @@ fn a_revoked_token_reads_nothing_of_a_control_machine_that_boots_from_a_snapshot
     let leaver = laptop(&ebb, "lee --role viewer");
     // Whatever happened after the snapshot has left no trace on this machine.
     ebb.ok("down");
-    fs::remove_dir_all(Home::new(ebb.home()).unwrap().marks_link().canonicalize().unwrap()).unwrap();
+    fs::remove_dir_all(Home::new(ebb.home()).unwrap().high_water_link().canonicalize().unwrap()).unwrap();
     let _alone =
         Tool(ebb.command(&format!("internal orchestrator {}", ebb.home().display())).spawn().unwrap());
     eventually("the orchestrator", || (ebb.run("get hosts").code == Some(0)).then_some(()));

@@ -54,7 +54,7 @@ fn every_pod_is_deleted_while_a_zone_is_down_in_mid_shrink() {
 }
 
 #[test]
-fn the_leading_coordinator_returns_on_an_old_disk_that_no_mark_gives_away() {
+fn the_leading_coordinator_returns_on_an_old_disk_that_no_high_water_mark_gives_away() {
     let trial = Trial::start(TEN_MEMBERS);
     let leader = trial.leader();
     trial.chaos(&format!("snapshot {leader}"));

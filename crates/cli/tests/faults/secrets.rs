@@ -41,7 +41,7 @@ fn secrets_are_in_files_for_their_owner_alone_and_in_no_log_command_line_or_list
         [&*password, &launch.peer_key, token.trim()].iter().any(|secret| text.contains(secret))
     };
 
-    let mut holders = [ebb.home(), &launch.marks].map(files_under).concat();
+    let mut holders = [ebb.home(), &launch.high_water_dir].map(files_under).concat();
     holders.retain(|path| fs::read(path).is_ok_and(|bytes| tells(&bytes)));
     assert!(holders.len() >= 3, "{holders:?}");
     for path in holders {

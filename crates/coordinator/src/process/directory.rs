@@ -13,7 +13,7 @@ pub struct DirectoryFile {
 
 impl DirectoryFile {
     pub fn new(launch: &MemberLaunch) -> Self {
-        let memory = launch.marks.parent().unwrap_or(&launch.marks);
+        let memory = launch.high_water_dir.parent().unwrap_or(&launch.high_water_dir);
         Self { paths: [Directory::copy_in(memory, &launch.directory), launch.directory.clone()], seen: None }
     }
 
@@ -48,7 +48,7 @@ mod tests {
             member: MemberId(1),
             address: ([127, 0, 0, 1], 0).into(),
             volume: disk.path().join("volume"),
-            marks: memory.path().join("member"),
+            high_water_dir: memory.path().join("member"),
             directory: disk.path().join("cluster.json"),
             config: Default::default(),
             host_folder: Default::default(),

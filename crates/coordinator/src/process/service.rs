@@ -15,7 +15,7 @@ use ebb_net::{Channel, Handshake, NetError, Socket, Stream};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::Report;
-use ebb_protocol::launch::{COORDINATOR_MARK, TAKEN_OVER};
+use ebb_protocol::launch::{COORDINATOR_HIGH_WATER, TAKEN_OVER};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -103,7 +103,7 @@ fn run(
     // Refused unless the limit on niceness allows it. Linux applies it to this thread and those that it starts.
     let _ = rustix::process::setpriority_process(None, NICENESS);
     let (mut disk, mut found) =
-        Disk::open(log_path(&shared.launch), shared.launch.marks.join(COORDINATOR_MARK))?;
+        Disk::open(log_path(&shared.launch), shared.launch.high_water_dir.join(COORDINATOR_HIGH_WATER))?;
     let mut taken_over = Some(shared.launch.volume.join(TAKEN_OVER)).filter(|file| file.exists());
     found.is_copy |= taken_over.is_some();
     let mut settings = Settings::default();

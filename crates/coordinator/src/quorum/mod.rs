@@ -4,7 +4,7 @@
 //! leads hosts the director in `leadership`, for that term only. `founding` takes the calls that need no leader, and
 //! refuses those that would start a second quorum. `canvass` finds the members that follow another.
 //!
-//! The host reads the log and the mark into a [`Recovered`], passes every waiting [`Input`] to
+//! The host reads the log and the high-water mark into a [`Recovered`], passes every waiting [`Input`] to
 //! [`Coordinator::handle`], then calls [`Coordinator::poll`] and carries out the [`Output`]s. It polls
 //! again after more input, or at [`Coordinator::deadline`], for as long as [`Coordinator::is_needed`]. Any member
 //! may be sent a [`PeerMessage`]: that is how it becomes a coordinator.

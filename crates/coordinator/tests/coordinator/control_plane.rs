@@ -44,13 +44,15 @@ fn launch(folder: &Path, member: MemberId, address: SocketAddr) -> MemberLaunch 
         member,
         address,
         volume: folder.join(format!("volume-{member}")),
-        marks: folder.join(format!("marks-{member}")),
+        high_water_dir: folder.join(format!("marks-{member}")),
         directory: folder.join("directory.json"),
         config: MemberConfig::default(),
         host_folder: folder.into(),
         peer_key: KEY.into(),
     };
-    [&launch.volume, &launch.marks].iter().for_each(|folder| std::fs::create_dir_all(folder).unwrap());
+    [&launch.volume, &launch.high_water_dir]
+        .iter()
+        .for_each(|folder| std::fs::create_dir_all(folder).unwrap());
     launch
 }
 
@@ -352,11 +354,11 @@ fn no_member_names_a_leader_once_the_quorum_is_lost() {
 }
 
 #[test]
-fn everyone_finds_the_quorum_again_on_new_addresses_with_or_without_marks() {
+fn everyone_finds_the_quorum_again_on_new_addresses_with_or_without_high_water_marks() {
     let (mut cluster, all) = (Cluster::new(), ids(1..=MEMBERS));
-    for marks_are_lost in [false, true] {
+    for high_water_is_lost in [false, true] {
         cluster.stop(&all);
-        if marks_are_lost {
+        if high_water_is_lost {
             cluster.remove("marks", &all);
         }
         cluster.start(all.clone());

@@ -2,7 +2,7 @@
 //!
 //! | Once it has heard | It lets a shard go on from |
 //! | --- | --- |
-//! | Most of the weight | A replica whose mark shows that it is current |
+//! | Most of the weight | A replica whose high-water mark shows that it is current |
 //! | [Enough](ClusterMap::is_borne_out_by), and has recorded their commits | Replicas whose hosts have rebooted |
 
 use std::collections::BTreeSet;

@@ -70,7 +70,7 @@ pub struct ClusterMap {
     proved: BTreeSet<MemberId>,
     /// Those that have had no epoch of three replicas since `ebb recover` decided on them.
     pub(crate) recovering: BTreeSet<ShardId>,
-    /// An entry of each shard's log that was committed a second ago. It exposes old disks when no mark is left.
+    /// An entry of each shard's log that was committed a second ago. It exposes old disks when no high-water mark is left.
     commits: BTreeMap<ShardId, Position>,
     pub(crate) once_window: Option<Duration>,
     /// Their machines are off, on a person's word, and they haven't registered since.

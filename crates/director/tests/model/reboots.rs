@@ -1,4 +1,4 @@
-//! A shard's three replicas restart with no marks.
+//! A shard's three replicas restart with no high-water marks.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -234,12 +234,12 @@ fn a_third_that_returns_after_it_was_given_up_sets_its_copy_aside() {
     }
 }
 
-/// The third replica comes back on an empty disk. With `keeps_marks`, its host has stayed up.
-fn beside_an_empty_disk(pause: Duration, old: usize, places: [usize; 3], keeps_marks: bool) -> Cluster {
+/// The third replica comes back on an empty disk. With `keeps_high_water`, its host has stayed up.
+fn beside_an_empty_disk(pause: Duration, old: usize, places: [usize; 3], keeps_high_water: bool) -> Cluster {
     let (mut cluster, [first, second, third], _) = power_cut_after(pause, old, places);
     cluster.wipe(third);
     [first, second].into_iter().for_each(|member| cluster.start(member));
-    if keeps_marks {
+    if keeps_high_water {
         (*cluster).start(third)
     } else {
         cluster.start(third)
@@ -251,12 +251,12 @@ fn beside_an_empty_disk(pause: Duration, old: usize, places: [usize; 3], keeps_m
 const ORDERS: [[usize; 3]; 2] = [[1, 2, 0], [0, 1, 2]];
 
 #[test]
-fn the_mark_of_an_emptied_third_exposes_two_old_disks() {
+fn the_high_water_mark_of_an_emptied_third_exposes_two_old_disks() {
     for places in ORDERS {
         let mut cluster = beside_an_empty_disk(millis(30), 2, places, true);
         assert!(!cluster.is_readable());
         cluster.assert_blocked_by("on old disks");
-        // The coordinators have recorded it, so it outlasts the mark.
+        // The coordinators have recorded it, so it outlasts the high-water mark.
         cluster.ids().into_iter().for_each(|member| cluster.kill(member));
         cluster.ids().into_iter().for_each(|member| cluster.start(member));
         cluster.run_for(seconds(60));
@@ -265,7 +265,7 @@ fn the_mark_of_an_emptied_third_exposes_two_old_disks() {
 }
 
 #[test]
-fn with_no_mark_left_the_coordinators_expose_two_old_disks() {
+fn with_no_high_water_mark_left_the_coordinators_expose_two_old_disks() {
     for places in ORDERS {
         let mut cluster = beside_an_empty_disk(seconds(6), 2, places, false);
         assert!(!cluster.is_readable());
@@ -276,8 +276,8 @@ fn with_no_mark_left_the_coordinators_expose_two_old_disks() {
 #[test]
 fn two_sound_disks_wait_beside_an_empty_one_since_nothing_tells_them_from_old_ones() {
     for (old, places) in [0, 1].into_iter().flat_map(|old| ORDERS.map(|places| (old, places))) {
-        for (pause, keeps_marks) in [(millis(100), true), (seconds(6), false)] {
-            let mut cluster = beside_an_empty_disk(pause, old, places, keeps_marks);
+        for (pause, keeps_high_water) in [(millis(100), true), (seconds(6), false)] {
+            let mut cluster = beside_an_empty_disk(pause, old, places, keeps_high_water);
             assert!(!cluster.is_readable());
             cluster.assert_blocked_by("loses nothing unless both are old copies");
             let written = cluster.members.values().map(|it| it.state(SHARD).log.last()).max().unwrap();

@@ -556,7 +556,7 @@ fn put_back_the_map(seed: u64, shards: u32) -> (Cluster, Vec<MemberId>, Position
 }
 
 #[test]
-fn one_mark_of_a_later_epoch_exposes_a_whole_cluster_of_old_disks() {
+fn one_high_water_mark_of_a_later_epoch_exposes_a_whole_cluster_of_old_disks() {
     for forced_restarts in [0, 3] {
         let mut cluster = Cluster::new(&[1; 5], SHARDS, MIB);
         let old = |id| (id, cluster.store(id).disk().clone(), cluster.process(id).core.map_version());
@@ -575,13 +575,13 @@ fn one_mark_of_a_later_epoch_exposes_a_whole_cluster_of_old_disks() {
         cluster.ids().into_iter().for_each(|member| cluster.stop(member));
         for (id, disk, map_version) in old_disks {
             let member = cluster.member(id);
-            (member.disk, member.map_version, member.mark) = (disk, map_version, None);
+            (member.disk, member.map_version, member.high_water) = (disk, map_version, None);
             member.commits.retain(|_, _| id == MemberId(5));
         }
         cluster.change_leader();
         cluster.map = old_map;
         cluster.change_leader();
-        // With its marks.
+        // With its high-water marks.
         cluster.ids().into_iter().for_each(|member| (*cluster).start(member));
         cluster.run_for(seconds(30));
         cluster.assert_blocked_by("came back on old disks");

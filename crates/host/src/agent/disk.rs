@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::shared::Agent;
 use crate::host_dir::children;
-use crate::memory::marks_in;
+use crate::memory::high_water_dir_in;
 use crate::runtime::off_thread;
 
 /// A trial write syncs, which a busy disk should be spared at every measurement.
@@ -82,10 +82,13 @@ fn look(agent: &Agent, meter: &KeptMeter, last: DiskReport, with_trial: bool) ->
     // A change of the setting leaves in the cache what is there, so it is read only once for each mount.
     let caches_reads = if space.id == last.space.id { last.caches_reads } else { caches_reads(&volumes) };
     let mut broken_ends = last.broken_ends;
-    for marks in
+    for high_water_dir in
         with_trial.then(|| children(&memory)).into_iter().flatten().filter(|it| it.join(BROKEN_END).exists())
     {
-        let owner = held.iter().map(|it| (it.0, it.1)).find(|it| marks_in(&memory, it.0, it.1) == marks);
+        let owner = held
+            .iter()
+            .map(|it| (it.0, it.1))
+            .find(|it| high_water_dir_in(&memory, it.0, it.1) == high_water_dir);
         broken_ends.extend(owner.filter(|it| !broken_ends.contains(it)));
     }
     Ok(DiskReport { space, held, fault, caches_reads, broken_ends })

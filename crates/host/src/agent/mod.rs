@@ -218,7 +218,7 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>, ever_joined: bool) -> eb
     Ok((agent.client.join(join).await?, has_volumes))
 }
 
-/// A destroyed cluster's marks go with its folders. These have no such folder here, but may have had members.
+/// A destroyed cluster's high-water marks go with its folders. These have no such folder here, but may have had members.
 async fn forget_destroyed(agent: &Agent, unlisted: BTreeSet<ClusterId>) -> Result<()> {
     if unlisted.is_empty() {
         return Ok(());

@@ -69,7 +69,7 @@ impl MemberPlan {
             member: volume.member,
             address: volume.address.unwrap_or(SocketAddr::new(agent.settings.ip, 0)),
             volume: agent.dir.volumes().join(volume.folder_name()),
-            marks: Default::default(),
+            high_water_dir: Default::default(),
             directory: agent.dir.directory(volume.cluster_id),
             host_folder: Default::default(),
             config: config.into(),
@@ -333,7 +333,8 @@ fn member_command(agent: &Agent, dir: &PodDir, plan: &mut MemberPlan, program: &
     plan.new_address = false;
     plan.launch.host_folder = agent.dir.0.clone();
     plan.launch.address = listener.local_addr()?;
-    plan.launch.marks = agent.ports.memory.marks(&agent.dir.0, plan.launch.cluster, plan.launch.member)?;
+    plan.launch.high_water_dir =
+        agent.ports.memory.high_water_dir(&agent.dir.0, plan.launch.cluster, plan.launch.member)?;
     write_launch(dir, &plan.launch)?;
 
     let mut command = Role::Member.logging_to(program, &dir.launch(), &dir.log())?;

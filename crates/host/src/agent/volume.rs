@@ -298,7 +298,7 @@ fn discard(agent: &Agent, volume: &Volume, recoveries: u32, name_is_free: bool) 
     drop(turn);
     sync(&dir.volumes())?;
     trash.empty_soon();
-    // A removed member's marks stay, to expose a backup of its folder.
+    // A removed member's high-water marks stay, to expose a backup of its folder.
     if volume.cluster_destroyed {
         ports.memory.forget_cluster(&dir.0, volume.cluster_id)?;
     }

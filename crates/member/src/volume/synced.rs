@@ -44,13 +44,13 @@ impl SyncedTables {
         Self { folder: (folder.dev(), folder.ino()), changed_before, booted_at }
     }
 
-    pub fn write(&self, marks: &Path) -> io::Result<()> {
-        ebb_files::replace_unsynced(&marks.join(FILE), &serde_json::to_vec(self)?)
+    pub fn write(&self, high_water_dir: &Path) -> io::Result<()> {
+        ebb_files::replace_unsynced(&high_water_dir.join(FILE), &serde_json::to_vec(self)?)
     }
 
     /// `None` unless it still holds for this folder.
-    pub fn read(marks: &Path, folder: &Metadata) -> Option<Self> {
-        let note: Self = serde_json::from_slice(&fs::read(marks.join(FILE)).ok()?).ok()?;
+    pub fn read(high_water_dir: &Path, folder: &Metadata) -> Option<Self> {
+        let note: Self = serde_json::from_slice(&fs::read(high_water_dir.join(FILE)).ok()?).ok()?;
         let has_stepped = note.booted_at.abs_diff(clock().1) >= LEAST_STEP;
         (note.folder == (folder.dev(), folder.ino()) && !has_stepped).then_some(note)
     }
@@ -69,25 +69,28 @@ mod tests {
 
     #[test]
     fn only_a_table_that_has_lain_untouched_in_that_folder_counts_as_synced() {
-        let (data, marks) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (data, high_water_dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         let (path, folder) = (|name| data.path().join(name), || fs::metadata(data.path()).unwrap());
         for name in ["1.table", "2.table", "3.log"] {
             fs::write(path(name), "rows").unwrap();
         }
-        fs::write(marks.path().join("backup"), "rows").unwrap();
-        std::os::unix::fs::symlink(marks.path().join("backup"), path("4.table")).unwrap();
+        fs::write(high_water_dir.path().join("backup"), "rows").unwrap();
+        std::os::unix::fs::symlink(high_water_dir.path().join("backup"), path("4.table")).unwrap();
         std::thread::sleep(2 * LEAST_STEP);
         fs::write(path("stamp"), "").unwrap();
         let note = SyncedTables::of(&folder());
         fs::write(path("2.table"), "rows").unwrap();
-        fs::rename(marks.path().join("backup"), path("5.table")).unwrap();
+        fs::rename(high_water_dir.path().join("backup"), path("5.table")).unwrap();
         let names = ["1.table", "2.table", "3.log", "4.table", "5.table"];
         assert_eq!(names.map(|name| note.has(&path(name))), [true, false, false, false, false]);
 
-        note.write(marks.path()).unwrap();
-        assert!(SyncedTables::read(marks.path(), &fs::metadata(marks.path()).unwrap()).is_none());
+        note.write(high_water_dir.path()).unwrap();
+        assert!(
+            SyncedTables::read(high_water_dir.path(), &fs::metadata(high_water_dir.path()).unwrap())
+                .is_none()
+        );
         let before_a_step = SyncedTables { booted_at: note.booted_at + Duration::from_secs(3600), ..note };
-        before_a_step.write(marks.path()).unwrap();
-        assert!(SyncedTables::read(marks.path(), &folder()).is_none());
+        before_a_step.write(high_water_dir.path()).unwrap();
+        assert!(SyncedTables::read(high_water_dir.path(), &folder()).is_none());
     }
 }

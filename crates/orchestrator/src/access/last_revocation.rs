@@ -15,7 +15,7 @@ pub struct LastRevocation {
 
 impl LastRevocation {
     pub fn read(home: &Home) -> Self {
-        let file = home.marks_link().join("last-revocation");
+        let file = home.high_water_link().join("last-revocation");
         // Another controller may have led since.
         let bytes = std::fs::read(&file).ok().filter(|_| !home.raft_log().exists());
         let noted = bytes.and_then(|it| serde_json::from_slice(&it).ok());

@@ -97,8 +97,8 @@ impl Runner {
                 log.display()
             )
         };
-        let (disk, found) =
-            Disk::open(home.raft_log(), home.marks_link().join("controller")).with_context(unreadable)?;
+        let (disk, found) = Disk::open(home.raft_log(), home.high_water_link().join("controller"))
+            .with_context(unreadable)?;
         let (listed, pid) = (home.controller_list().read(), std::process::id());
         let mut replica = Replica::new(Duration::ZERO, controller.place, pid, rand::random(), found, &listed)
             .with_context(unreadable)?;

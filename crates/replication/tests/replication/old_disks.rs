@@ -1,4 +1,4 @@
-//! Replicas that return on old disks, with no marks to show it.
+//! Replicas that return on old disks, with no high-water marks to show it.
 
 use ebb_protocol::MemberId;
 use ebb_protocol::control::{Obstacle, ShardNews};
@@ -10,7 +10,7 @@ use crate::support::Cluster;
 use crate::support::Op::{Increment, Read};
 
 #[test]
-fn two_witnesses_with_no_marks_wait_for_the_third() {
+fn two_witnesses_with_no_high_water_marks_wait_for_the_third() {
     let mut cluster = Cluster::new();
     let old_disks = [2, 3].map(|member| (member, cluster.store(member).disk().clone()));
     cluster.ask(1, Increment);

@@ -237,7 +237,7 @@ fn two_wiped_replicas_lose_nothing() {
 }
 
 #[test]
-fn a_sole_witness_with_no_mark_waits_for_a_person_and_then_loses_nothing() {
+fn a_sole_witness_with_no_high_water_mark_waits_for_a_person_and_then_loses_nothing() {
     let mut cluster = Cluster::new();
     cluster.ask(1, Increment);
     cluster.restart_empty(1);

@@ -27,12 +27,12 @@ pub enum ControllerFault {
     OldDisk,
     /// Its files are put back from a backup.
     CopiedDisk,
-    /// The first controller returns on its log from before any other joined, with no mark.
+    /// The first controller returns on its log from before any other joined, with no high-water mark.
     FoundersFirstDisk,
     EmptyDisk,
     /// For good. A person adds another machine.
     MachineDestroyed,
-    /// A bare majority commits. One of them returns on an old disk with no mark, while the rest are away.
+    /// A bare majority commits. One of them returns on an old disk with no high-water mark, while the rest are away.
     ForgetfulMajority,
     /// The same, but the rest return at once on empty disks.
     OldDiskBesideEmptyOnes,
@@ -134,8 +134,8 @@ impl Group {
                     return;
                 };
                 old.is_copy |= fault == ControllerFault::CopiedDisk;
-                let keeps_mark = self.random.random();
-                self.swap_disk(id, old, keeps_mark);
+                let keeps_high_water = self.random.random();
+                self.swap_disk(id, old, keeps_high_water);
             }
             ControllerFault::FoundersFirstDisk => {
                 let first = self.machines.get(&1).map(|founder| founder.backups[0].clone());
@@ -146,7 +146,7 @@ impl Group {
                 let hit = self.machines.keys().copied().filter(|_| fault == ControllerFault::FatalPowerLoss);
                 for id in Vec::from_iter(hit) {
                     self.kill(id, length);
-                    self.machine(id).mark.clear();
+                    self.machine(id).high_water.clear();
                     // Four of five confirm each other.
                     self.losses.may_be_stuck |= self.size == 3;
                 }
@@ -206,18 +206,18 @@ impl Group {
 
     fn cut_power(&mut self, id: MachineId, length: Duration) {
         self.kill(id, length);
-        self.machine(id).mark.clear();
+        self.machine(id).high_water.clear();
         self.losses.may_be_stuck |= self.losses.unrepaired.is_some() || !self.losses.has_grown;
     }
 
-    fn swap_disk(&mut self, id: MachineId, disk: Disk, keeps_mark: bool) {
+    fn swap_disk(&mut self, id: MachineId, disk: Disk, keeps_high_water: bool) {
         let length = self.up_to(millis(500));
         self.kill(id, length);
         self.losses.has_spoilt_disks = true;
         let machine = self.machine(id);
         machine.disk = disk;
-        if !keeps_mark {
-            machine.mark.clear();
+        if !keeps_high_water {
+            machine.high_water.clear();
         }
     }
 }

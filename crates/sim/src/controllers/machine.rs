@@ -46,7 +46,7 @@ pub struct Disk {
 #[derive(Default)]
 pub struct Machine {
     pub disk: Disk,
-    pub mark: Vec<u8>,
+    pub high_water: Vec<u8>,
     pub backups: Vec<Disk>,
     pub paused_until: Time,
     /// Its cores take no job until then, while its replica goes on.
@@ -93,7 +93,7 @@ impl Machine {
     fn sync(&mut self, write: &Write) {
         model::store(&mut self.disk.log, write);
         model::note_sync(&mut self.disk.log);
-        self.mark.clone_from(&write.mark);
+        self.high_water.clone_from(&write.high_water);
         self.disk.is_copy = false;
     }
 }
@@ -129,7 +129,7 @@ impl Group {
     fn start(&mut self, id: MachineId) {
         let (pid, seed, clock) = (self.new_id() as u32, self.random.random(), Clock::starting(self.now));
         let machine = self.machine(id);
-        let mut found = model::open(&mut machine.disk.log, &machine.mark);
+        let mut found = model::open(&mut machine.disk.log, &machine.high_water);
         found.is_copy = machine.disk.is_copy;
         let replica = Replica::new(Time::ZERO, place_of(id), pid, seed, found, &machine.disk.listed);
         let (unwritten, term, cores, confirming, saving) = Default::default();
@@ -138,14 +138,15 @@ impl Group {
             Some(Process { pid, clock, replica, unwritten, wakes_at, term, cores, confirming, saving });
     }
 
-    /// The writes in progress are lost, torn, or whole without their mark.
+    /// The writes in progress are lost, torn, or whole without their high-water mark.
     pub(super) fn kill(&mut self, id: MachineId, restart_after: Duration) {
         self.after(restart_after, Turn::Machine(id, Event::Start));
         let machine = self.machines.get_mut(&id).expect("it exists");
         machine.paused_until = Time::ZERO;
         let Some(mut process) = machine.process.take() else { return };
-        let mark = model::crash(&mut machine.disk.log, process.unwritten.make_contiguous(), &mut self.random);
-        mark.into_iter().for_each(|mark| machine.mark = mark);
+        let high_water =
+            model::crash(&mut machine.disk.log, process.unwritten.make_contiguous(), &mut self.random);
+        high_water.into_iter().for_each(|high_water| machine.high_water = high_water);
         for other in Vec::from_iter(self.machines.keys().copied().filter(|other| *other != id)) {
             self.soon(Turn::Machine(other, Event::PeerLost(id)));
         }

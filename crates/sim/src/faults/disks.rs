@@ -16,12 +16,12 @@ use tracing::info;
 
 use super::Reach;
 use crate::environment::millis;
-use crate::member::{Disk, End, Marks};
+use crate::member::{Disk, End, HighWaterMarks};
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskFault {
-    /// Its blocks are rolled back, with or without a mark to give it away.
+    /// Its blocks are rolled back, with or without a high-water mark to give it away.
     Old,
     /// Its files are put back from a backup.
     Copied,
@@ -206,7 +206,7 @@ impl World {
         }
         if env.chance(0.6) {
             info!("member {id} loses its marks too");
-            member.marks = Marks::default();
+            member.high_water = HighWaterMarks::default();
         }
     }
 

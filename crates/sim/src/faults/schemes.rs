@@ -15,8 +15,8 @@ use crate::world::{Event, World};
 pub enum Scheme {
     /// A replica returns on a slightly old disk while the other two are away.
     OldWitness,
-    /// Two return on old disks with no marks, while the third is away, perhaps for longer than the coordinators wait
-    /// before they rebuild a member elsewhere.
+    /// Two return on old disks with no high-water marks, while the third is away, perhaps for longer than the
+    /// coordinators wait before they rebuild a member elsewhere.
     TwoOldWitnesses,
     /// Two return on backups or snapshots, and the third on a backup, or an empty or damaged disk. Every host has rebooted.
     CopiedWitnesses,
@@ -50,7 +50,7 @@ pub enum Scheme {
     FailedVoterSyncs,
     /// Every voter's log loses its latest records, and shows it.
     DamagedVoters,
-    /// One replica returns on an old disk with no mark, and the other two on empty disks.
+    /// One replica returns on an old disk with no high-water mark, and the other two on empty disks.
     OldSoleWitness,
     /// The seed returns on its very first log, while its host's directory is being rebuilt and lists no one else.
     SeedWithRebuiltDirectory,
@@ -194,7 +194,7 @@ impl World {
                     self.crash_member(*id, soon);
                     let member = self.members.get_mut(id).expect("it exists");
                     member.disk.data = member.backup.as_ref().unwrap_or(&member.disk).data.clone();
-                    member.marks.data = None;
+                    member.high_water.data = None;
                 }
             }
             Scheme::CopiedWitnesses if self.quorum_survives(&cast) && self.may_lose_disks(true) => {
@@ -204,7 +204,7 @@ impl World {
                 let (third, two) = self.env.pick(mixes).expect("there are some");
                 for &id in &cast {
                     self.swap_disk(if id == cast[0] { third } else { two }, id, soon);
-                    self.members.entry(id).and_modify(|member| member.marks = Default::default());
+                    self.members.entry(id).and_modify(|member| member.high_water = Default::default());
                 }
             }
             Scheme::OldVoterBesideLostLogs if self.may_lose_disks(false) => self.outvote_with_old_log(&cast),

@@ -8,7 +8,7 @@ use ebb_protocol::MemberId;
 
 use super::Scheme;
 use crate::environment::millis;
-use crate::member::Marks;
+use crate::member::HighWaterMarks;
 use crate::operator::Caller;
 use crate::world::World;
 
@@ -42,7 +42,7 @@ impl World {
         self.stop_orchestrator(millis(3000));
         self.crash_member(seed, millis(10));
         let member = self.members.get_mut(&seed).expect("it exists");
-        (member.disk.quorum_log, member.marks) = (log.into(), Marks::default());
+        (member.disk.quorum_log, member.high_water) = (log.into(), HighWaterMarks::default());
         member.directory = BTreeSet::from([seed]);
         if scheme == Scheme::SeedBesideLostVoters {
             let others = Vec::from_iter(self.checks.voters.iter().copied().filter(|voter| *voter != seed));
@@ -57,7 +57,7 @@ impl World {
         self.crash_member(old, millis(100));
         let member = self.members.get_mut(&old).expect("it exists");
         let Some(backup) = &member.backup else { return };
-        (member.disk.quorum_log, member.marks) = (backup.quorum_log.clone(), Marks::default());
+        (member.disk.quorum_log, member.high_water) = (backup.quorum_log.clone(), HighWaterMarks::default());
         let losses = &mut self.nemesis.losses;
         losses.old_voters.insert(old);
         if losses.old_voters.len() > 1 {
@@ -71,7 +71,7 @@ impl World {
         let Some(SeedLogs { seed, first, last }) = logs else { return };
         let log = if self.env.chance(0.5) { first } else { last }.clone();
         let member = self.members.get_mut(seed).expect("it exists");
-        (member.disk.quorum_log, member.marks) = (log.into(), Marks::default());
+        (member.disk.quorum_log, member.high_water) = (log.into(), HighWaterMarks::default());
     }
 
     /// Wipes it, or leaves it readable only as far as its backup went.

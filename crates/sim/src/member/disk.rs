@@ -7,7 +7,7 @@ use ebb_consensus::{Write, model};
 use ebb_protocol::lease::Revoked;
 use ebb_protocol::log::Position;
 use ebb_protocol::{DiskId, Lineage, ShardId};
-use ebb_storage::{Mark, MemoryDisk};
+use ebb_storage::{HighWaterMark, MemoryDisk};
 use rand::Rng;
 
 use super::Member;
@@ -28,8 +28,8 @@ pub struct Disk {
 
 /// In the host's memory, so a power cut takes them.
 #[derive(Clone, Default)]
-pub struct Marks {
-    pub data: Option<Mark>,
+pub struct HighWaterMarks {
+    pub data: Option<HighWaterMark>,
     pub commits: BTreeMap<ShardId, Position>,
     pub quorum: Vec<u8>,
 }
@@ -98,8 +98,8 @@ impl QuorumLog {
 impl Member {
     /// Keeps some of the coordinator's unfinished writes.
     pub fn tear(&mut self, unwritten: &[Write], env: &mut Environment) {
-        let mark = model::crash(&mut self.disk.quorum_log.bytes, unwritten, &mut env.random);
-        mark.into_iter().for_each(|mark| self.marks.quorum = mark);
+        let high_water = model::crash(&mut self.disk.quorum_log.bytes, unwritten, &mut env.random);
+        high_water.into_iter().for_each(|high_water| self.high_water.quorum = high_water);
     }
 
     /// Fails whatever its process hasn't synced yet. The caller stops the process.
@@ -116,7 +116,7 @@ impl Member {
 
     /// Its process has stopped, and its host has lost power.
     pub fn lose_power(&mut self) {
-        self.marks = Marks::default();
+        self.high_water = HighWaterMarks::default();
         self.disk.data.lose_cache();
         let log = &mut self.disk.quorum_log;
         std::mem::take(&mut log.cached_only).into_iter().for_each(|bytes| log.bytes[bytes].fill(0));

@@ -26,7 +26,7 @@ use rand::Rng;
 use tracing::{debug, info, trace};
 
 use self::copies::CopyInput;
-pub use self::disk::{Disk, Marks};
+pub use self::disk::{Disk, HighWaterMarks};
 use self::link::Link;
 pub use self::requests::LinkInput;
 pub use self::seat::Seat;
@@ -69,7 +69,7 @@ pub struct Member {
     pub host: HostId,
     /// Its `data` is out of date while the process runs.
     pub disk: Disk,
-    pub marks: Marks,
+    pub high_water: HighWaterMarks,
     /// The cluster's members, as its host last heard.
     pub directory: BTreeSet<MemberId>,
     pub backup: Option<Disk>,
@@ -117,12 +117,12 @@ pub enum End {
 
 impl Member {
     pub fn new(label: ebb_api::VolumeLabel, host: HostId, env: &mut Environment) -> Member {
-        let (marks, directory, backup, disk_hangs_until, drift, process) = Default::default();
+        let (high_water, directory, backup, disk_hangs_until, drift, process) = Default::default();
         Member {
             label,
             host,
             disk: Disk::empty(env),
-            marks,
+            high_water,
             directory,
             backup,
             disk_hangs_until,
@@ -174,14 +174,14 @@ impl World {
         let (env, member) = (&mut self.env, self.members.get_mut(&id).expect("a pod has its volume"));
         let boot = BootId(env.random.random());
         info!("starts member {id} as boot {boot}");
-        let store = MemoryStore::open(member.disk.data.clone(), member.marks.data.clone(), boot);
+        let store = MemoryStore::open(member.disk.data.clone(), member.high_water.data.clone(), boot);
         self.checks.logs.note_durable(id, member.host.zone, store.disk());
         let features = env.finalize.features(Some(member.host));
         let mut node = Core::new(Identity { member: id, boot, address, config }, store, features);
         node.enter_lineage(member.disk.lineage);
         let (neighbours_commits, map_version) =
             (member.disk.neighbours_commits.clone(), member.disk.map_version);
-        node.recall(Notes { commits: member.marks.commits.clone(), neighbours_commits, map_version });
+        node.recall(Notes { commits: member.high_water.commits.clone(), neighbours_commits, map_version });
         node.revoke(&member.disk.revoked);
         member.process = Some(Box::new(Process {
             id: (id, boot),
@@ -218,14 +218,14 @@ impl World {
             self.nemesis.clocks.restart(member.host, self.env.now);
         }
         let Some(mut process) = member.process.take() else { return };
-        member.marks.commits = process.node.commits().all().clone();
+        member.high_water.commits = process.node.commits().all().clone();
         member.disk.neighbours_commits = process.node.neighbours().heard().clone();
         member.disk.map_version = process.node.map_version();
         let store = process.node.store();
         let most = store.unsynced_changes();
         let kept = if self.env.chance(0.5) { 0 } else { self.env.random.random_range(0..=most) };
-        let (data, mark) = store.clone().crash(kept);
-        (member.disk.data, member.marks.data) = (data, Some(mark));
+        let (data, high_water) = store.clone().crash(kept);
+        (member.disk.data, member.high_water.data) = (data, Some(high_water));
         if let Some(seat) = &mut process.seat {
             member.tear(&seat.unwritten, &mut self.env);
         }

@@ -86,7 +86,7 @@ impl World {
     pub fn take_seat(&mut self, id: MemberId) -> (&mut Seat, Time, &mut Environment) {
         if self.seated(id).is_none() {
             let member = self.members.get_mut(&id).expect("it runs");
-            let mut found = model::open(&mut member.disk.quorum_log.bytes, &member.marks.quorum);
+            let mut found = model::open(&mut member.disk.quorum_log.bytes, &member.high_water.quorum);
             found.is_copy = member.disk.quorum_log.is_copy;
             debug!("reads its coordinator's log: {:?}", found.integrity);
             found.unproved.iter().for_each(|bytes| member.disk.quorum_log.rewrite(bytes));
@@ -191,7 +191,7 @@ impl World {
         let member = self.members.get_mut(&id).expect("it runs");
         writes.iter().for_each(|write| member.disk.quorum_log.write(write));
         model::note_sync(&mut member.disk.quorum_log.bytes);
-        member.marks.quorum = last.mark.clone();
+        member.high_water.quorum = last.high_water.clone();
         if is_sole_voter && self.checks.history.acknowledged == 0 {
             self.keep_seed_log(id);
         }

@@ -33,8 +33,8 @@ enum Work {
 fn main() {
     let arguments = Arguments::parse();
     let folder = tempfile::tempdir_in(arguments.dir).expect("the folder takes files");
-    let marks = tempfile::tempdir_in("/dev/shm").expect("/dev/shm takes files");
-    let place = member::Place { volumes: folder.path(), marks: marks.path() };
+    let high_water_dir = tempfile::tempdir_in("/dev/shm").expect("/dev/shm takes files");
+    let place = member::Place { volumes: folder.path(), high_water_dir: high_water_dir.path() };
     match arguments.work {
         Work::Cold(settings) => cold::run(place, &settings),
         Work::Drain(settings) => drain::run(place, &settings),

@@ -16,7 +16,7 @@ use rand::{Rng, RngCore};
 #[derive(Clone, Copy)]
 pub struct Place<'a> {
     pub volumes: &'a Path,
-    pub marks: &'a Path,
+    pub high_water_dir: &'a Path,
 }
 
 pub struct Member {
@@ -33,7 +33,7 @@ impl Member {
         let options = Options {
             dir: place.volumes.join(number.to_string()),
             origin: Default::default(),
-            marks_dir: place.marks.join(number.to_string()),
+            high_water_dir: place.high_water_dir.join(number.to_string()),
             cluster: ClusterId(1),
             member: MemberId(number as u32),
             boot: BootId(rand::random()),

@@ -76,7 +76,7 @@ impl DiskStore {
                 .backlog
                 .recent(0, u64::MAX)
                 .for_each(|it| Record::Repeat(shard, it.encoded()).encode(&mut records));
-            Record::Checkpoint(self.mark.disk, self.sharding, vec![(shard, replica.manifest())])
+            Record::Checkpoint(self.high_water.disk, self.sharding, vec![(shard, replica.manifest())])
                 .encode(&mut records);
             let segment = file_of(salt(volume.first_disk_id, SEGMENT), 1, &[&records]);
             ebb_files::replace(&place(&volume.path(Kind::Segment, SEGMENT)), &segment)?;

@@ -1,4 +1,4 @@
-//! A value with its length, format version and checksum: the identity file, the mark, a copy's messages.
+//! A value with its length, format version and checksum: the identity file, the high-water mark, a copy's messages.
 
 use std::io::{self, Read};
 
@@ -6,7 +6,7 @@ use ebb_files::{BlockFormat, Broken};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Of marks, and of the stream that carries a copy.
+/// Of high-water marks, and of the stream that carries a copy.
 pub const FORMAT: u32 = 1;
 /// A copy sends each row whole, and a deduplication record may hold a reply with 64 MiB of values.
 const MAX_BYTES: usize = 128 << 20;

@@ -202,7 +202,7 @@ impl DiskStore {
     /// A number from 0 to 99 that differs between shards and members, and from one time to the next. Under
     /// an even load they would otherwise all flush, and all compact, at the same moment.
     pub(super) fn jitter(&self, shard: ShardId, occasion: u64) -> u64 {
-        xxh3_64_with_seed(&occasion.to_le_bytes(), self.mark.disk.0 ^ u64::from(shard.0)) % 100
+        xxh3_64_with_seed(&occasion.to_le_bytes(), self.high_water.disk.0 ^ u64::from(shard.0)) % 100
     }
 
     fn take_report(&mut self, report: Report) {

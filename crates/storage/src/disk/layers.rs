@@ -79,7 +79,7 @@ mod tests {
         let options = Options {
             dir: home.path().into(),
             origin: Default::default(),
-            marks_dir: home.path().into(),
+            high_water_dir: home.path().into(),
             cluster: ClusterId(1),
             member: MemberId(1),
             boot: BootId(1),

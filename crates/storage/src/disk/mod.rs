@@ -78,7 +78,7 @@ pub use self::import::{Admission, DiskCopy, Import, Unlimited};
 use self::jobs::Jobs;
 use self::log::record::Record;
 pub use self::log::segments::Stamper;
-use self::log::segments::{MarkFile, Segments, Syncs};
+use self::log::segments::{HighWaterFile, Segments, Syncs};
 use self::log::{Log, Orders, Records, Start};
 use self::mend::Mends;
 pub use self::offline::read_folder;
@@ -95,7 +95,7 @@ use self::suspects::Suspects;
 use self::table::{Table, TableCache};
 pub use self::volume::{DISK_FAILURE_EXIT_CODE, check_format, origin_of, unshare};
 use self::volume::{Kind, Volume, in_context};
-use crate::mark::{Found, Mark, Reach};
+use crate::high_water::{Found, HighWaterMark, Reach};
 use crate::rules;
 
 pub struct DiskStore {
@@ -113,7 +113,7 @@ pub struct DiskStore {
     summaries: Summaries,
     flushes: Flushes,
     partial_copies: PartialCopies,
-    mark: Mark,
+    high_water: HighWaterMark,
     syncs: Arc<Syncs>,
     fragments: Fragments,
     reads: Reads,
@@ -178,33 +178,37 @@ impl DiskStore {
         ));
         let mut found = recovery::recover(&table_cache)?;
         spill_damage::cut_logs(&volume, &mut found)?;
-        let old_mark = MarkFile::read(&options.marks_dir)?;
+        let old_high_water = HighWaterFile::read(&options.high_water_dir)?;
         let Recovered { disk, reach, damaged, .. } = found;
         let is_copy = options.origin.is_copy_at(Progress { history: disk.0, count: reach.syncs });
         let seen = Found { disk, reach, damaged, is_copy };
-        found.is_unproved &= Mark::must_rewrite(old_mark.as_ref(), seen);
-        let mark = Mark::begin(old_mark, seen, options.boot);
-        if mark.disk != disk {
+        found.is_unproved &= HighWaterMark::must_rewrite(old_high_water.as_ref(), seen);
+        let high_water = HighWaterMark::begin(old_high_water, seen, options.boot);
+        if high_water.disk != disk {
             let why = match options.origin {
                 Origin::Copy => "this disk's files are a copy",
                 _ => "synced writes are missing from this disk",
             };
-            tracing::error!("{why}, so it takes a new id: {}", mark.disk);
+            tracing::error!("{why}, so it takes a new id: {}", high_water.disk);
             aside::keep_what_the_log_has_lost(&volume, &found)?;
-        } else if found.has_broken_end && !mark.continues_an_earlier_boot() {
+        } else if found.has_broken_end && !high_water.continues_an_earlier_boot() {
             tracing::warn!("the log's last frame is broken, and is taken for a torn write");
-            std::fs::create_dir_all(&options.marks_dir)?;
-            std::fs::write(options.marks_dir.join(ebb_protocol::launch::BROKEN_END), "")?;
+            std::fs::create_dir_all(&options.high_water_dir)?;
+            std::fs::write(options.high_water_dir.join(ebb_protocol::launch::BROKEN_END), "")?;
         }
         let fragments = fragments::add_to_stored(&volume, &found.fragments);
-        let mark_file = MarkFile::create(&options.marks_dir, mark.clone())?;
-        let syncs = mark_file.syncs.clone();
+        let high_water_file = HighWaterFile::create(&options.high_water_dir, high_water.clone())?;
+        let syncs = high_water_file.syncs.clone();
         // On a full disk the store opens with no sync of its own.
         syncs.count.store(reach.syncs, Ordering::Relaxed);
         let last_local = found.abridged.last().map_or(0, |frame| frame.number);
-        let segments =
-            Segments::new(volume.clone(), Reach { boot: options.boot, ..reach }, last_local, mark_file)?;
-        let log = start_log(&volume, segments, &mut found, mark.disk, options)?;
+        let segments = Segments::new(
+            volume.clone(),
+            Reach { boot: options.boot, ..reach },
+            last_local,
+            high_water_file,
+        )?;
+        let log = start_log(&volume, segments, &mut found, high_water.disk, options)?;
         let mut housekeeping = Housekeeping::default();
         housekeeping.log_scrub.note_unfit(found.newest_unfit.min(log.segment - 1));
         housekeeping.last_scrubbed = rand::random();
@@ -221,8 +225,8 @@ impl DiskStore {
             replicas: Replicas::new(found.replicas),
             summaries: Summaries::default(),
             flushes: Flushes::default(),
-            read_back: ReadBack::open(options, &mark),
-            mark,
+            read_back: ReadBack::open(options, &high_water),
+            high_water,
             syncs,
             fragments,
             reads: Reads::new(options.wake.clone()),
@@ -261,7 +265,7 @@ impl DiskStore {
 
     /// Tells any thread how far the log has been synced, for the folder's stamp.
     pub fn progress(&self) -> impl Fn() -> Progress + Send + use<> {
-        let (history, syncs) = (self.mark.disk.0, self.syncs.clone());
+        let (history, syncs) = (self.high_water.disk.0, self.syncs.clone());
         move || Progress { history, count: syncs.count.load(Ordering::Relaxed) }
     }
 
@@ -357,7 +361,7 @@ impl DiskStore {
         let is_wanted = length >= self.segment_bytes() || self.housekeeping.early_rolls > 0;
         if length >= self.limits.segment_bytes || (is_wanted && self.may_roll_early()) {
             self.housekeeping.early_rolls = self.housekeeping.early_rolls.saturating_sub(1);
-            self.log.push(&checkpoint(self.mark.disk, self.sharding, &self.replicas));
+            self.log.push(&checkpoint(self.high_water.disk, self.sharding, &self.replicas));
             self.log.roll();
             self.last_roll = self.log.pending();
             self.housekeeping.due = true;
@@ -461,4 +465,4 @@ fn start_log(
 }
 
 #[cfg(test)]
-ebb_pins::pin! { postcard: copy::Opening, copy::RowChunk, crate::Mark, table::label::Label; }
+ebb_pins::pin! { postcard: copy::Opening, copy::RowChunk, crate::HighWaterMark, table::label::Label; }

@@ -15,7 +15,7 @@ pub struct Options {
     /// See [`crate::origin_of`]. The caller keeps the stamp.
     pub origin: Origin,
     /// A folder in the host's memory, outside the volume.
-    pub marks_dir: PathBuf,
+    pub high_water_dir: PathBuf,
     pub cluster: ClusterId,
     pub member: MemberId,
     pub boot: BootId,

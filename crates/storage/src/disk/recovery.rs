@@ -22,7 +22,7 @@ use super::split::first_ranks;
 use super::table::{TableCache, TableMeta};
 use super::validate;
 use super::volume::Kind;
-use crate::mark::Reach;
+use crate::high_water::Reach;
 
 pub struct Recovered {
     pub replicas: BTreeMap<ShardId, Replica>,

@@ -22,7 +22,7 @@ use super::log::manifest_file::Abridged;
 use super::log::reading::Segment;
 use super::log::record::{self, Manifest, Record, unreadable};
 use super::validate;
-use crate::mark::Reach;
+use crate::high_water::Reach;
 use crate::rules;
 
 /// Each new half's parent, and the last epoch that they are known to share.

@@ -358,11 +358,11 @@ impl Store for DiskStore {
     }
 
     fn is_unbroken_since(&self, boot: BootId) -> bool {
-        self.mark.is_unbroken_since(boot)
+        self.high_water.is_unbroken_since(boot)
     }
 
     fn disk_id(&self) -> DiskId {
-        self.mark.disk
+        self.high_water.disk
     }
 
     fn fragments(&self) -> &Fragments {

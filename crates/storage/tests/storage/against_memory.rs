@@ -185,8 +185,8 @@ impl<'a> Pair<'a> {
         drop(self.disk);
         self.disk = self.home.open(self.limits);
         assert!(self.disk.store.is_unbroken_since(last_boot) && self.disk.store.disk_id() == disk_id);
-        let (disk, mark) = self.memory.crash(0);
-        self.memory = MemoryStore::open(disk, Some(mark), BootId(self.rng.random()));
+        let (disk, high_water) = self.memory.crash(0);
+        self.memory = MemoryStore::open(disk, Some(high_water), BootId(self.rng.random()));
         for shard in (0..SHARDS).map(ShardId) {
             // Either may have kept a later commit point than the other.
             let committed = self.disk.store.state(shard).committed.max(self.memory.state(shard).committed);

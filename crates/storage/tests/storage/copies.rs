@@ -233,7 +233,7 @@ fn kept_files_that_the_disk_has_spoilt_are_fetched_again_and_the_source_is_not_b
     assert!(parts.len() > 1);
     for part in parts {
         home.restore(&image);
-        home.lose_mark();
+        home.lose_high_water();
         flip_bit(&part, 10, 0);
         let mut target = home.open(ROOMY);
         let failure = attempt(&mut source, &mut target, usize::MAX).0.err().unwrap();
@@ -297,7 +297,7 @@ fn a_loss_of_power_at_any_sync_keeps_the_bytes_that_were_reported_as_held() {
         assert!(bytes <= size - held + 4096, "{bytes} bytes crossed, with {held} of {size} held");
         target.store.install(SHARD, copy.unwrap());
         target.assert_holds(SHARD, 1..=ENTRIES);
-        after.lose_mark();
+        after.lose_high_water();
     }
 }
 
@@ -320,7 +320,7 @@ fn a_file_that_a_loss_of_power_tore_is_fetched_again() {
         });
         target.store.install(SHARD, copy.unwrap());
         target.assert_holds(SHARD, 1..=ENTRIES);
-        after.lose_mark();
+        after.lose_high_water();
     }
     assert!(refusals > 0);
 }

@@ -46,7 +46,7 @@ fn a_log_cut_at_any_byte_keeps_its_whole_frames_and_goes_on() {
     let (image, disk, ends) = short_log(&home);
     for cut in 0..=ends[4] {
         home.restore(&image);
-        home.lose_mark();
+        home.lose_high_water();
         fs::File::options().write(true).open(&home.files("log")[0]).unwrap().set_len(cut as u64).unwrap();
         let mut running = home.open(Limits::default());
         let kept = entries_kept(&mut running);
@@ -84,7 +84,7 @@ fn an_unsynced_frame_that_keeps_any_of_its_sectors_is_no_damage() {
         let kept = changed.iter().enumerate().filter(|(place, _)| subset >> place & 1 == 1);
         kept.for_each(|(_, bytes)| torn[bytes.clone()].copy_from_slice(&new[bytes.clone()]));
         home.restore(&image);
-        home.lose_mark();
+        home.lose_high_water();
         let frame = frames.last().unwrap();
         let entries = if torn[frame.clone()] == new[frame.clone()] { 20 } else { 5 };
         fs::write(path, torn).unwrap();
@@ -100,7 +100,7 @@ fn a_flipped_bit_in_any_frame_is_damage_and_not_a_torn_tail() {
     let first_entry = layout(&home.files("log")[0]).0[2].start;
     for offset in 0..ends[4] {
         home.restore(&image);
-        home.lose_mark();
+        home.lose_high_water();
         flip_bit(&home.files("log")[0], offset, offset);
         // One bit in the last frame would be put right.
         if offset >= ends[3] {
@@ -129,7 +129,7 @@ fn a_flipped_bit_in_a_last_frame_whose_trailer_was_lost_is_put_right() {
         zero(path, layout(path).1);
         flip_bit(path, offset, offset);
         for _ in 0..2 {
-            home.lose_mark();
+            home.lose_high_water();
             let mut running = home.open(Limits::default());
             assert_eq!((entries_kept(&mut running), running.store.disk_id()), (5, disk));
             zero(path, ends[3]..ends[4]);
@@ -138,7 +138,7 @@ fn a_flipped_bit_in_a_last_frame_whose_trailer_was_lost_is_put_right() {
 }
 
 #[test]
-fn the_mark_exposes_damage_in_the_last_frame() {
+fn the_high_water_mark_exposes_damage_in_the_last_frame() {
     let home = Home::new();
     let (_, disk, ends) = short_log(&home);
     let path = &home.files("log")[0];
@@ -148,7 +148,7 @@ fn the_mark_exposes_damage_in_the_last_frame() {
 }
 
 #[test]
-fn a_broken_last_frame_that_no_mark_explains_is_reported() {
+fn a_broken_last_frame_that_no_high_water_mark_explains_is_reported() {
     for is_broken in [false, true] {
         let home = Home::new();
         let (_, disk, ends) = short_log(&home);
@@ -157,9 +157,9 @@ fn a_broken_last_frame_that_no_mark_explains_is_reported() {
         if is_broken {
             flip_two_bits(path, ends[4] - 1);
         }
-        home.lose_mark();
+        home.lose_high_water();
         assert_eq!(home.open(Limits::default()).store.disk_id(), disk);
-        assert_eq!(home.options().marks_dir.join(ebb_protocol::launch::BROKEN_END).exists(), is_broken);
+        assert_eq!(home.options().high_water_dir.join(ebb_protocol::launch::BROKEN_END).exists(), is_broken);
     }
 }
 
@@ -174,13 +174,13 @@ fn whatever_is_damaged_the_store_is_right_or_says_what_it_lost() {
     let disk = running.store.disk_id();
     drop(running);
     home.lose_mirrors();
-    let (image, mark_path) = (home.image(), home.options().marks_dir.join("storage"));
-    let mark = fs::read(&mark_path).unwrap();
+    let (image, high_water_path) = (home.image(), home.options().high_water_dir.join("storage"));
+    let high_water = fs::read(&high_water_path).unwrap();
     let files: Vec<_> = [home.files("log"), home.files("table")].concat();
     let mut losses = 0;
     for (file, round) in files.iter().flat_map(|file| (0..12).map(move |round| (file, round))) {
         home.restore(&image);
-        fs::write(&mark_path, &mark).unwrap();
+        fs::write(&high_water_path, &high_water).unwrap();
         match round {
             0 => fs::remove_file(file).unwrap(),
             1 => fs::write(file, []).unwrap(),
@@ -277,7 +277,7 @@ fn a_flipped_bit_anywhere_in_a_table_is_never_served() {
     let length = fs::read(&home.files("table")[0]).unwrap().len();
     for offset in (0..length).filter(|offset| offset % 29 == 0 || offset + 1400 > length) {
         home.restore(&image);
-        home.lose_mark();
+        home.lose_high_water();
         flip_bit(&home.files("table")[0], offset, 7);
         let mut running = home.open(TINY);
         let effects = (1..=60).flat_map(|index| numbered(index).effects().next());

@@ -56,7 +56,7 @@ fn losing_power_at_any_sync_loses_nothing_that_was_acknowledged() {
         }
         running.assert_logs(STAND_IN, 1..=acknowledged);
         assert_eq!(running.damaged, []);
-        after.lose_mark();
+        after.lose_high_water();
     }
 }
 
@@ -89,7 +89,7 @@ fn losing_power_at_any_sync_of_a_busy_log_loses_nothing_that_was_acknowledged() 
         running.store.commit(SHARD, acknowledged);
         running.assert_holds(SHARD, 1..=acknowledged);
         assert_eq!(running.damaged, []);
-        after.lose_mark();
+        after.lose_high_water();
     }
 }
 
@@ -260,7 +260,7 @@ fn assert_later_writes_are_durable(home: &Home, device: &Device, first: u64) {
 
 #[test]
 fn no_number_of_failed_syncs_leaves_a_hole_before_later_writes() {
-    for (failed_starts, loses_mark) in [(0, false), (1, false), (3, false), (1, true)] {
+    for (failed_starts, loses_high_water) in [(0, false), (1, false), (3, false), (1, true)] {
         let (home, twin) = (Home::in_memory(), Home::in_memory());
         let device = Device::under(home.data());
         home.open(Limits::default()).write(SHARD, 1..=10);
@@ -285,8 +285,8 @@ fn no_number_of_failed_syncs_leaves_a_hole_before_later_writes() {
 
         (0..failed_starts).for_each(|_| assert!(DiskStore::open(home.options()).is_err()));
         device.fails_syncs.store(false, SeqCst);
-        if loses_mark {
-            home.lose_mark();
+        if loses_high_water {
+            home.lose_high_water();
         }
         assert_later_writes_are_durable(&home, &device, 301);
     }

@@ -21,9 +21,9 @@ fn write_log(home: &Home, entries: u64) -> DiskId {
     running.store.disk_id()
 }
 
-/// The entries that a start finds, and its disk id. No mark helps it.
+/// The entries that a start finds, and its disk id. No high-water mark helps it.
 fn start(home: &Home) -> (u64, DiskId) {
-    home.lose_mark();
+    home.lose_high_water();
     let mut running = home.open(Limits::default());
     let last = running.store.state(SHARD).log.last().index;
     running.assert_logs(SHARD, 1..=last);
@@ -88,8 +88,10 @@ fn a_log_that_lost_its_end_keeps_what_is_mirrored_but_is_no_witness() {
         cut("mirror", mirror_length).unwrap();
         log_length.map_or_else(|| fs::remove_file(&home.files("log")[0]), |it| cut("log", it)).unwrap();
         // This start fails after it has read the log, and must leave the damage for the next to see.
-        let marks_dir = home.data().join("identity");
-        assert!(ebb_storage::DiskStore::open(ebb_storage::Options { marks_dir, ..home.options() }).is_err());
+        let high_water_dir = home.data().join("identity");
+        assert!(
+            ebb_storage::DiskStore::open(ebb_storage::Options { high_water_dir, ..home.options() }).is_err()
+        );
 
         let found = start(&home);
         assert!(found.0 == entries && found.1 != disk, "{log_length:?} {mirror_length} {found:?}");
@@ -129,7 +131,7 @@ fn the_mirror_of_another_history_is_never_mixed_in() {
     home.open(Limits::default()).write(SHARD, 6..=30);
     let other = fs::read(&home.files("mirror")[0]).unwrap();
     home.restore(&fork);
-    home.lose_mark();
+    home.lose_high_water();
     home.open(Limits::default()).write(SHARD, 6..=7);
     fs::write(&home.files("mirror")[0], other).unwrap();
     let (kept, new_disk) = start(&home);

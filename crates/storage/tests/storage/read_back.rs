@@ -184,7 +184,7 @@ fn a_reading_of_the_last_segment_reaches_its_last_entry_wherever_that_lies_even_
 fn a_reboot_voids_every_pass() {
     let home = Home::new();
     drop(spoilt_after_its_pass(&home));
-    home.lose_mark();
+    home.lose_high_water();
     assert!(!open(&home).vouches(SHARD));
 }
 

@@ -50,7 +50,7 @@ fn either_identity_file_makes_good_the_other() {
 }
 
 #[test]
-fn the_mark_vouches_for_every_earlier_boot_until_it_is_lost() {
+fn the_high_water_mark_vouches_for_every_earlier_boot_until_it_is_lost() {
     let home = Home::new();
     let first = home.open(TINY).boot;
     let second = home.open(TINY).boot;
@@ -59,7 +59,7 @@ fn the_mark_vouches_for_every_earlier_boot_until_it_is_lost() {
 
     let (disk, third_boot) = (third.store.disk_id(), third.boot);
     drop(third);
-    home.lose_mark();
+    home.lose_high_water();
     let after_reboot = home.open(TINY);
     assert!(!after_reboot.store.is_unbroken_since(third_boot));
     assert!(after_reboot.store.is_unbroken_since(after_reboot.boot));
@@ -82,12 +82,12 @@ fn an_old_copy_of_the_disk_takes_a_new_id_for_good() {
     assert!(new_disk != disk && !running.store.is_unbroken_since(boot));
     assert_eq!(running.store.state(SHARD).log.last().index, 10);
     drop(running);
-    home.lose_mark();
+    home.lose_high_water();
     assert_eq!(home.open(TINY).store.disk_id(), new_disk);
 }
 
 #[test]
-fn a_disk_is_held_to_its_mark_whatever_the_member_ran_on_meanwhile() {
+fn a_disk_is_held_to_its_high_water_mark_whatever_the_member_ran_on_meanwhile() {
     let home = Home::new();
     let mut running = home.open(Limits::default());
     running.write(SHARD, 1..=10);
@@ -115,7 +115,7 @@ fn a_backup_does_not_pass_for_a_disk_that_was_found_damaged() {
     let (disk, backup) = (running.store.disk_id(), home.image());
     running.write(SHARD, 1..=10);
     drop(running);
-    home.lose_mark();
+    home.lose_high_water();
     home.lose_mirrors();
     let log = &home.files("log")[0];
     flip_bit(log, crate::support::layout(log).0[0].end - 1, 0);
@@ -126,7 +126,7 @@ fn a_backup_does_not_pass_for_a_disk_that_was_found_damaged() {
 }
 
 #[test]
-fn a_longer_history_that_was_abandoned_does_not_match_the_mark() {
+fn a_longer_history_that_was_abandoned_does_not_match_the_high_water_mark() {
     let home = Home::new();
     drop(home.open(Limits::default()));
     let start = home.image();
@@ -134,7 +134,7 @@ fn a_longer_history_that_was_abandoned_does_not_match_the_mark() {
     let abandoned = home.image();
 
     home.restore(&start);
-    home.lose_mark();
+    home.lose_high_water();
     let boot = home.open(Limits::default()).boot;
     home.restore(&abandoned);
     assert!(!home.open(Limits::default()).store.is_unbroken_since(boot));

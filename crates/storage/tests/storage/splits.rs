@@ -127,7 +127,7 @@ fn losing_power_at_any_sync_of_a_split_loses_nothing_that_was_acknowledged() {
             assert_has(&mut running, shard, acknowledged);
         }
         assert_eq!(running.damaged, []);
-        after.lose_mark();
+        after.lose_high_water();
     }
     assert_eq!(counts, [1, 2, 7].into());
 }

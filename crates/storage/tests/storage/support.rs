@@ -32,7 +32,7 @@ pub const TINY: Limits = Limits {
     longest_delay: Duration::from_millis(1),
 };
 
-/// A volume and the folder for its mark.
+/// A volume and the folder for its high-water mark.
 pub struct Home(TempDir);
 
 impl Home {
@@ -66,8 +66,8 @@ impl Home {
         paths
     }
 
-    pub fn lose_mark(&self) {
-        fs::remove_dir_all(self.options().marks_dir).unwrap();
+    pub fn lose_high_water(&self) {
+        fs::remove_dir_all(self.options().high_water_dir).unwrap();
     }
 
     /// As a power cut may, since they are never synced.
@@ -104,7 +104,7 @@ pub fn options(home: &Path) -> Options {
     Options {
         dir: home.join("data"),
         origin: Default::default(),
-        marks_dir: home.join("marks"),
+        high_water_dir: home.join("marks"),
         cluster: ClusterId(1),
         member: MemberId(2),
         boot: BootId(rand::random()),

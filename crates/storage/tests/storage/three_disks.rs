@@ -188,7 +188,7 @@ fn cut_power(mut running: Running, home: &Home, device: &Arc<Device>, entry: &En
     drop(running);
     device.remove();
     home.restore(&image);
-    home.lose_mark();
+    home.lose_high_water();
 }
 
 fn logged_frames(home: &Home) -> Vec<Vec<u8>> {

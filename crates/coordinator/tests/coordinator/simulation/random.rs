@@ -21,7 +21,7 @@ struct Storm {
     /// Whose disks may be put back, and wiped, in this round. The promises cover no more than that.
     restorable: Option<MemberId>,
     wipeable: Option<MemberId>,
-    /// A log was put back in this round, and a power cut may have taken its mark.
+    /// A log was put back in this round, and a power cut may have taken its high-water mark.
     has_hidden_old_disk: bool,
 }
 

@@ -33,7 +33,7 @@ pub struct Machine {
     pub core: Option<Coordinator>,
     pub disk: DiskId,
     pub log: Vec<u8>,
-    pub mark: Vec<u8>,
+    pub high_water: Vec<u8>,
     /// Its host's list lacks these members.
     pub unlisted: BTreeSet<MemberId>,
     pub frozen_until: Time,
@@ -134,7 +134,7 @@ impl World {
         let (now, seed) = (self.now, self.random.random());
         let machine = self.machine(member);
         if machine.core.is_none() {
-            let found = model::open(&mut machine.log, &machine.mark);
+            let found = model::open(&mut machine.log, &machine.high_water);
             let settings = Settings { compact_after_bytes: 2000, ..Settings::default() };
             let core = machine.core.insert(Coordinator::new(now, member, seed, found, settings).unwrap());
             core.handle(
@@ -152,13 +152,13 @@ impl World {
         ids(1..=MEMBERS).into_iter().for_each(|member| self.start(member));
     }
 
-    /// The writes in progress are lost, torn, or whole without their mark.
+    /// The writes in progress are lost, torn, or whole without their high-water mark.
     pub fn kill(&mut self, member: MemberId) {
         let machine = self.machines.get_mut(&member).unwrap();
         let unwritten = Vec::from_iter(machine.unwritten.drain(..).map(|(_, write)| write));
         if machine.core.take().is_some() {
-            let mark = model::crash(&mut machine.log, &unwritten, &mut self.random);
-            mark.into_iter().for_each(|mark| machine.mark = mark);
+            let high_water = model::crash(&mut machine.log, &unwritten, &mut self.random);
+            high_water.into_iter().for_each(|high_water| machine.high_water = high_water);
         }
         self.in_flight.retain(|_, (to, input)| *to != member || !matches!(input, Input::Admin { .. }));
         for other in ids(1..=MEMBERS) {
@@ -168,7 +168,7 @@ impl World {
 
     pub fn cut_power(&mut self, member: MemberId) {
         self.kill(member);
-        self.machine(member).mark.clear();
+        self.machine(member).high_water.clear();
     }
 
     pub fn wipe(&mut self, member: MemberId) {
@@ -329,7 +329,7 @@ impl World {
             let (_, write) = machine.unwritten.pop_front().unwrap();
             model::store(&mut machine.log, &write);
             model::note_sync(&mut machine.log);
-            machine.mark = write.mark;
+            machine.high_water = write.high_water;
             self.core(member).handle(now, Input::Raft(RaftInput::Written(write.id)));
         }
         self.poll(member);

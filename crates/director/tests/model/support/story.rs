@@ -86,7 +86,7 @@ impl Cluster {
 
     /// As after a reboot of its host, so that it can't be a shard's only witness.
     pub fn start(&mut self, member: MemberId) {
-        self.member(member).mark = None;
+        self.member(member).high_water = None;
         self.member(member).commits.clear();
         self.0.start(member);
     }

@@ -56,7 +56,7 @@ impl Hardware {
         fs::write(blkio.join("cgroup.procs"), std::process::id().to_string())?;
         run_all([
             format!("mount -t tmpfs -o size={space},mode=755 tmpfs {ROOT}"),
-            // Members keep their marks there, which would outlast the run.
+            // Members keep their high-water marks there, which would outlast the run.
             "mount -t tmpfs -o X-mount.mkdir=0700,mode=700 tmpfs /dev/shm/ebb-0".into(),
             "ip link set lo up".into(),
             // A bridge with no address of its own would change it whenever a lower one joins.

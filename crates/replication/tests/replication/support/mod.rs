@@ -175,23 +175,23 @@ impl Cluster {
         self.store(member).state(SHARD).clone()
     }
 
-    /// As after a power loss: no mark vouches for the disk.
+    /// As after a power loss: no high-water mark vouches for the disk.
     pub fn restart_on(&mut self, member: u32, disk: MemoryDisk) {
         self.start(member, disk, None);
     }
 
-    /// Only the process restarts, so its mark vouches for the disk.
+    /// Only the process restarts, so its high-water mark vouches for the disk.
     pub fn restart_process(&mut self, member: u32) {
-        let (disk, mark) = self.store(member).clone().crash(0);
-        self.start(member, disk, Some(mark));
+        let (disk, high_water) = self.store(member).clone().crash(0);
+        self.start(member, disk, Some(high_water));
     }
 
-    fn start(&mut self, member: u32, disk: MemoryDisk, mark: Option<ebb_storage::Mark>) {
+    fn start(&mut self, member: u32, disk: MemoryDisk, high_water: Option<ebb_storage::HighWaterMark>) {
         let boot = BootId(self.next());
         let node = Node::new(
             MemberId(member),
             boot,
-            MemoryStore::open(disk, mark, boot),
+            MemoryStore::open(disk, high_water, boot),
             self.features.clone(),
             self.now,
         );

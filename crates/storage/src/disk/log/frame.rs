@@ -7,7 +7,7 @@ use ebb_files::log::Salt;
 use ebb_protocol::{BootId, DiskId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::mark::Reach;
+use crate::high_water::Reach;
 
 const PREFACE_BYTES: usize = 12;
 pub const OVERHEAD_BYTES: usize = ebb_files::log::HEADER_BYTES + PREFACE_BYTES;

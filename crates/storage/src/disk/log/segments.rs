@@ -1,4 +1,4 @@
-//! Writes frames to segment files, and keeps the mark and the mirrors in step with them.
+//! Writes frames to segment files, and keeps the high-water mark and the mirrors in step with them.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
@@ -19,19 +19,19 @@ use super::mirror::Mirror;
 use super::reading::SegmentEnd;
 use crate::disk::block;
 use crate::disk::volume::{Kind, Volume, in_context, spawn, stop};
-use crate::mark::{Mark, Reach};
+use crate::high_water::{HighWaterMark, Reach};
 
 /// Old segments are written over, which costs less than freeing their blocks and taking new ones. This many
 /// cover all that one round of flushes frees.
 const MAX_SPARES: usize = 8;
 
-pub struct MarkFile {
+pub struct HighWaterFile {
     file: File,
-    mark: Mark,
+    high_water: HighWaterMark,
     pub syncs: Arc<Syncs>,
 }
 
-/// The mark's count, for other threads.
+/// The high-water mark's count, for other threads.
 #[derive(Default)]
 pub struct Syncs {
     pub count: AtomicU64,
@@ -46,42 +46,46 @@ pub trait Stamper: Send + Sync {
     fn segment_synced(&self, readers: &mut Readers, segment: (&File, &Path));
 }
 
-impl MarkFile {
+impl HighWaterFile {
     const CURRENT: &str = "storage";
     const FORMER: &str = "storage-former";
 
-    pub fn read(marks_dir: &Path) -> io::Result<Option<Mark>> {
-        let former: Vec<Mark> = read_block(&marks_dir.join(Self::FORMER))?.unwrap_or_default();
-        // A start may have failed before it wrote its own mark.
-        let mut mark = read_block(&marks_dir.join(Self::CURRENT))?.or_else(|| former.last().cloned());
-        mark.iter_mut().for_each(|mark| mark.former.clone_from(&former));
-        Ok(mark)
+    pub fn read(high_water_dir: &Path) -> io::Result<Option<HighWaterMark>> {
+        let former: Vec<HighWaterMark> = read_block(&high_water_dir.join(Self::FORMER))?.unwrap_or_default();
+        // A start may have failed before it wrote its own high-water mark.
+        let mut high_water =
+            read_block(&high_water_dir.join(Self::CURRENT))?.or_else(|| former.last().cloned());
+        high_water.iter_mut().for_each(|high_water| high_water.former.clone_from(&former));
+        Ok(high_water)
     }
 
-    pub fn create(marks_dir: &Path, mark: Mark) -> io::Result<Self> {
-        let path = marks_dir.join(Self::CURRENT);
+    pub fn create(high_water_dir: &Path, high_water: HighWaterMark) -> io::Result<Self> {
+        let path = high_water_dir.join(Self::CURRENT);
         let create = || {
-            fs::create_dir_all(marks_dir)?;
-            if mark.former.iter().any(|former| former.disk != mark.disk) {
-                ebb_files::replace_unsynced(&marks_dir.join(Self::FORMER), &block::encode(&mark.former))?;
+            fs::create_dir_all(high_water_dir)?;
+            if high_water.former.iter().any(|former| former.disk != high_water.disk) {
+                ebb_files::replace_unsynced(
+                    &high_water_dir.join(Self::FORMER),
+                    &block::encode(&high_water.former),
+                )?;
             }
             let file = OpenOptions::new().write(true).create(true).truncate(false).open(&path)?;
-            // A new disk's mark waits until its id is durable.
-            if mark.continues_an_earlier_boot() {
-                file.write_all_at(&block::encode(&mark), 0)?;
+            // A new disk's high-water mark waits until its id is durable.
+            if high_water.continues_an_earlier_boot() {
+                file.write_all_at(&block::encode(&high_water), 0)?;
             }
             Ok(file)
         };
-        Ok(Self { file: create().map_err(in_context(&path))?, mark, syncs: Arc::default() })
+        Ok(Self { file: create().map_err(in_context(&path))?, high_water, syncs: Arc::default() })
     }
 
     fn advance(&mut self, segment: &mut Open, synced: Reach) -> io::Result<()> {
-        self.mark.synced = synced;
+        self.high_water.synced = synced;
         self.syncs.count.store(synced.syncs, Ordering::Relaxed);
         if let Some(stamper) = self.syncs.stamper.get() {
             stamper.segment_synced(&mut segment.readers, (segment.writer.file(), &segment.id.path));
         }
-        self.file.write_all_at(&block::encode(&self.mark), 0)
+        self.file.write_all_at(&block::encode(&self.high_water), 0)
     }
 }
 
@@ -137,11 +141,16 @@ pub struct Segments {
     live: BTreeSet<u64>,
     spares: BTreeSet<u64>,
     reach: Reach,
-    mark: MarkFile,
+    high_water: HighWaterFile,
 }
 
 impl Segments {
-    pub fn new(volume: Arc<Volume>, reach: Reach, last_local: u64, mark: MarkFile) -> io::Result<Self> {
+    pub fn new(
+        volume: Arc<Volume>,
+        reach: Reach,
+        last_local: u64,
+        high_water: HighWaterFile,
+    ) -> io::Result<Self> {
         let (live, spares) = (volume.list(Kind::Segment)?, volume.list(Kind::Spare)?);
         Ok(Self {
             volume,
@@ -153,7 +162,7 @@ impl Segments {
             live,
             spares,
             reach,
-            mark,
+            high_water,
         })
     }
 
@@ -198,7 +207,7 @@ impl Segments {
         if !current.id.is_still_there() {
             return Err(io::Error::other(format!("{} was removed or replaced", current.id.path.display())));
         }
-        self.mark.advance(current, self.reach)?;
+        self.high_water.advance(current, self.reach)?;
         self.volume.last_frames().insert(current.number, self.reach.syncs);
         current.mirror.write([&self.last_head[..]].into_iter().chain(records.iter().copied()));
         Ok(&current.id)
@@ -228,7 +237,8 @@ impl Segments {
     pub fn prepare_next(&mut self) {
         let (Some(current), None) = (&self.current, &self.next) else { return };
         let (number, spare) = (current.number + 1, self.spares.pop_first());
-        let (volume, syncs, (sender, next)) = (self.volume.clone(), self.mark.syncs.clone(), mpsc::channel());
+        let (volume, syncs, (sender, next)) =
+            (self.volume.clone(), self.high_water.syncs.clone(), mpsc::channel());
         self.next = Some((next, spare));
         spawn("ebb-segment", move || match Open::new(&volume, number, spare) {
             Ok(mut segment) => {

@@ -33,7 +33,7 @@ use super::replica::Replica;
 use super::table::{BadTable, Table};
 use super::volume::is_io_error;
 use super::{DiskStore, Options};
-use crate::mark::Mark;
+use crate::high_water::HighWaterMark;
 use crate::passes::{Pass, Passes};
 use crate::rules::take_bytes;
 
@@ -110,8 +110,8 @@ pub fn now() -> Time {
 }
 
 impl ReadBack {
-    pub fn open(Options { dir, marks_dir, boot, .. }: &Options, mark: &Mark) -> Self {
-        let (saved, passes) = SavedPasses::open(marks_dir, mark, *boot);
+    pub fn open(Options { dir, high_water_dir, boot, .. }: &Options, high_water: &HighWaterMark) -> Self {
+        let (saved, passes) = SavedPasses::open(high_water_dir, high_water, *boot);
         Self {
             passes,
             saved,
@@ -119,8 +119,8 @@ impl ReadBack {
             order: ReadBackOrder::default(),
             drain_left: None,
             pace: 1.0,
-            throttle: Arc::new(Throttle::new(Seats::of(dir, marks_dir))),
-            unscheduled: Arc::new(Throttle::new(Seats::of(dir, marks_dir))),
+            throttle: Arc::new(Throttle::new(Seats::of(dir, high_water_dir))),
+            unscheduled: Arc::new(Throttle::new(Seats::of(dir, high_water_dir))),
             awaited: BTreeSet::new(),
             awaited_segments: BTreeSet::new(),
             first_asked: BTreeMap::new(),

@@ -1,4 +1,4 @@
-//! Keeps passes among the marks, so that they outlast the process. Losing them costs only time.
+//! Keeps passes among the high-water marks, so that they outlast the process. Losing them costs only time.
 
 use std::fs;
 use std::os::unix::fs::FileExt;
@@ -10,7 +10,7 @@ use procfs::sys::kernel::random::boot_id as kernel_boot;
 
 use super::File;
 use crate::disk::volume::remove_on_failure;
-use crate::mark::Mark;
+use crate::high_water::HighWaterMark;
 use crate::passes::Passes;
 
 /// The tag ends in the format's version.
@@ -24,13 +24,18 @@ pub struct SavedPasses {
 
 impl SavedPasses {
     /// Gives back an earlier process's passes, if neither the host nor its disk has changed since.
-    pub(super) fn open(marks_dir: &Path, mark: &Mark, boot: BootId) -> (Self, Passes<File>) {
-        let (path, kernel) = (marks_dir.join("passes"), kernel_boot().ok());
+    pub(super) fn open(
+        high_water_dir: &Path,
+        high_water: &HighWaterMark,
+        boot: BootId,
+    ) -> (Self, Passes<File>) {
+        let (path, kernel) = (high_water_dir.join("passes"), kernel_boot().ok());
         let bytes = fs::read(&path).unwrap_or_default();
         let found: Option<(String, BootId, _)> =
             BLOCK.body(&bytes).and_then(|body| postcard::from_bytes(body).ok());
-        let found = found
-            .filter(|(theirs, writer, _)| Some(theirs) == kernel.as_ref() && mark.is_unbroken_since(*writer));
+        let found = found.filter(|(theirs, writer, _)| {
+            Some(theirs) == kernel.as_ref() && high_water.is_unbroken_since(*writer)
+        });
         let saved = Self { file: ebb_files::open_private(&path).ok().zip(kernel), boot };
         remove_on_failure(path);
         (saved, found.map(|(.., passes)| passes).unwrap_or_default())

@@ -28,10 +28,10 @@ pub struct Seats(PathBuf);
 
 impl Seats {
     /// All the hosts of a machine link to one file of their disks' usage, and the seats lie beside that.
-    pub fn of(folder: &Path, marks_dir: &Path) -> Self {
-        let usage = std::fs::read_link(marks_dir.with_file_name(DISK_USAGE_FILE));
+    pub fn of(folder: &Path, high_water_dir: &Path) -> Self {
+        let usage = std::fs::read_link(high_water_dir.with_file_name(DISK_USAGE_FILE));
         let name = format!("disk-readers-{}", pools::device_of(folder).unwrap_or(0));
-        Self(usage.map_or_else(|_| marks_dir.join(&name), |usage| usage.with_file_name(&name)))
+        Self(usage.map_or_else(|_| high_water_dir.join(&name), |usage| usage.with_file_name(&name)))
     }
 
     /// Without the file, it never waits.

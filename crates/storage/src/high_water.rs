@@ -1,4 +1,4 @@
-//! The mark: how far a disk was synced, kept outside it, so that an old copy of the disk is noticed.
+//! The high-water mark: how far a disk was synced, kept outside it, so that an old copy of the disk is noticed.
 
 use ebb_protocol::guard::Guard;
 use ebb_protocol::{BootId, DiskId};
@@ -27,23 +27,23 @@ pub struct Found {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Mark {
+pub struct HighWaterMark {
     pub(crate) disk: DiskId,
     /// Oldest first. Each but the first found all that its predecessors had synced.
     boots: Vec<BootId>,
     pub(crate) synced: Reach,
-    /// The last marks of the disks that the member ran on before, any of which may come back. They change only at a
-    /// start, so they are stored apart.
+    /// The last high-water marks of the disks that the member ran on before, any of which may come back. They change
+    /// only at a start, so they are stored apart.
     #[serde(skip)]
-    pub(crate) former: Vec<Mark>,
+    pub(crate) former: Vec<HighWaterMark>,
 }
 
-impl Mark {
+impl HighWaterMark {
     fn fresh(disk: DiskId, synced: Reach) -> Self {
         Self { disk, boots: Vec::new(), synced, former: Vec::new() }
     }
 
-    /// The mark for a new boot. If the log or the old mark shows that synced writes are missing, or the files
+    /// The high-water mark for a new boot. If the log or the old mark shows that synced writes are missing, or the files
     /// are a copy, it names a new disk, so that this one never again passes for the disk that had them.
     pub(crate) fn begin(old: Option<Self>, found: Found, boot: BootId) -> Self {
         let mut known = old.map_or_else(Vec::new, Self::into_each_disks);
@@ -54,7 +54,7 @@ impl Mark {
         }
         let is_whole = old.as_ref().and_then(|old| old.is_reached_by(found.reach));
         let fresh = |disk| Self::fresh(disk, Reach { boot, syncs: 0 });
-        let mut mark = match old {
+        let mut high_water = match old {
             _ if found.damaged
                 || is_whole == Some(false)
                 || found.is_copy && Guard::CopiesTakeNewIds.holds() =>
@@ -65,13 +65,13 @@ impl Mark {
             _ => fresh(found.disk),
         };
         // Starts that failed before their first frame must not crowd out the boots that wrote.
-        mark.boots.truncate(mark.place(found.reach).map_or(0, |last| last + 1));
-        mark.boots.drain(..(mark.boots.len() + 1).saturating_sub(MAX_BOOTS));
-        mark.boots.push(boot);
-        Self { former: known, ..mark }
+        high_water.boots.truncate(high_water.place(found.reach).map_or(0, |last| last + 1));
+        high_water.boots.drain(..(high_water.boots.len() + 1).saturating_sub(MAX_BOOTS));
+        high_water.boots.push(boot);
+        Self { former: known, ..high_water }
     }
 
-    /// The latest mark of each disk.
+    /// The latest high-water mark of each disk.
     fn into_each_disks(mut self) -> Vec<Self> {
         let mut all = std::mem::take(&mut self.former);
         all.retain(|former| former.disk != self.disk);
@@ -80,7 +80,7 @@ impl Mark {
     }
 
     /// Whether the log's last frame must be written again before anything rests on it. Its sync may have failed,
-    /// unless the old mark names it. Each earlier frame was durable before the next was written.
+    /// unless the old high-water mark names it. Each earlier frame was durable before the next was written.
     pub(crate) fn must_rewrite(old: Option<&Self>, found: Found) -> bool {
         let is_proved = old.is_some_and(|old| (old.disk, old.synced) == (found.disk, found.reach));
         !is_proved && Guard::RewriteMemberLog.holds()
@@ -113,11 +113,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn failed_starts_leave_the_mark_as_good_as_it_was() {
+    fn failed_starts_leave_the_high_water_mark_as_good_as_it_was() {
         let reach = Reach { boot: BootId(0), syncs: 5 };
         let found = Found { disk: DiskId(1), reach, damaged: false, is_copy: false };
-        let first = Mark { synced: reach, ..Mark::begin(None, found, reach.boot) };
-        let last = (1..1000).fold(first, |mark, boot| Mark::begin(Some(mark), found, BootId(boot)));
+        let first = HighWaterMark { synced: reach, ..HighWaterMark::begin(None, found, reach.boot) };
+        let last = (1..1000)
+            .fold(first, |high_water, boot| HighWaterMark::begin(Some(high_water), found, BootId(boot)));
         assert!(last.is_unbroken_since(reach.boot));
         assert_eq!((last.disk, last.synced, last.former.len()), (found.disk, reach, 1));
     }
