@@ -13,7 +13,8 @@ use crate::planning::{Candidates, Planner};
 const REVIEW_INTERVAL: Duration = Duration::from_secs(30);
 /// Data moves once a member has been busy at every review for so long.
 const LEAST_PATIENCE: Duration = Duration::from_secs(55);
-/// Or for a second for each so many bytes of a shard, so that a wandering load keeps copies running for little of the time.
+/// The patience is at least a second for each so many bytes of a shard, so that a wandering load keeps copies running
+/// for little of the time.
 const BYTES_A_SECOND_OF_PATIENCE: u64 = 5 << 20;
 
 #[derive(Default)]
@@ -76,7 +77,7 @@ fn patience(items: &[Item]) -> Duration {
     LEAST_PATIENCE.max(Duration::from_secs(mean_bytes / BYTES_A_SECOND_OF_PATIENCE))
 }
 
-/// Only a whole cluster in which nothing else is under way has time for it.
+/// Whether data may move to balance the load. Only a whole cluster in which nothing else is under way has time for that.
 fn may_move_data(view: View, candidates: &Candidates, items: &[Item]) -> bool {
     let is_settled = |id: &MemberId| match view.map.members[id].standing {
         Standing::Active => candidates.index.get(id).is_some_and(|site| candidates.sites[*site].takes),

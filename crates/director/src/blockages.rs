@@ -19,7 +19,8 @@ const CAUSES_AT_MOST: usize = 8;
 const NOTES_TAKE_AT_MOST: Duration = Duration::from_secs(10);
 
 impl Situation<'_> {
-    /// Those that the shard misses. Any holder of its data may end an impasse, unless a forced restart caused it.
+    /// The absent members that the shard needs. Any holder of its data may end an impasse, unless a forced restart
+    /// caused it.
     fn absent(&self, kind: Hindrance) -> impl Iterator<Item = MemberId> {
         let holders = self.replicas().iter().map(|replica| &replica.member).chain(&self.record.former);
         let holders = holders.filter(move |_| matches!(kind, Hindrance::Impasse | Hindrance::Damaged));

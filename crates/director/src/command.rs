@@ -81,7 +81,7 @@ pub(crate) enum Step {
     SwitchedOff(BTreeSet<MemberId>),
     /// See [`ebb_protocol::map::Forced::Back`].
     GoBack(ForcedEpoch, Decision),
-    /// With that decision, a person has given up the keys among these ranks that no holder can read.
+    /// With this decision, a person has given up the keys among these ranks that no holder can read.
     GiveUpRanks(ShardId, Decision, Ranks),
     /// These epochs have ended, and commits were being recorded until then.
     Recorded(Vec<(ShardId, EpochNumber)>),
@@ -96,7 +96,7 @@ pub(crate) enum Step {
     MustReach(MemberId, Vec<(ShardId, Position)>),
     /// `NameStayingNoters`, as format 1 wrote it. Leavers keep the notes until their proof.
     NameNoters,
-    /// Those who keep them now have noted this version, which named the next.
+    /// The present noters have noted this version, which named the next ones.
     SeatNoters(u64),
     /// See [`ebb_protocol::control::ShardNews::Compared`].
     Compared {
@@ -138,7 +138,7 @@ pub(crate) struct ForcedEpoch {
     pub shard: ShardId,
     /// Everyone with any of its data. The new primary asks them all.
     pub holders: Vec<MemberId>,
-    /// It is numbered as it is applied.
+    /// The epoch gets its number when the command is applied.
     pub epoch: Epoch,
 }
 
@@ -162,7 +162,7 @@ pub(crate) struct Start {
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
     pub(crate) command: u64,
-    /// By the step's index.
+    /// The steps that were refused, each by its index.
     pub(crate) refusals: Vec<(usize, Refusal)>,
     pub(crate) members: BTreeSet<MemberId>,
     pub(crate) records: BTreeSet<ShardId>,

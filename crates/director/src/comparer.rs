@@ -28,7 +28,7 @@ enum Need {
 
 #[derive(Default)]
 pub(crate) struct Comparer {
-    /// When each of those under way was last ordered.
+    /// When each comparison that is under way was last ordered.
     ordered: BTreeMap<ShardId, (Need, Time)>,
 }
 

@@ -33,7 +33,7 @@ impl Demand {
         }
     }
 
-    /// For every heartbeat, so that the counts fade when no requests come.
+    /// Call this for every heartbeat, so that the counts fade when no requests come.
     pub fn note(&mut self, now: Time, answered: &[(ShardId, u32)]) {
         if now >= self.halved_at + HALF_LIFE {
             let halvings = (now - self.halved_at).div_duration_f32(HALF_LIFE).min(63.0) as u32;
@@ -56,7 +56,8 @@ impl Demand {
         }
     }
 
-    /// After a split. Either half may be the busy one, and counts that began at different times can't be compared.
+    /// Starts the counts again after a split. Either half may be the busy one, and counts that began at different times
+    /// can't be compared.
     pub fn restart(&mut self, now: Time) {
         self.costs.clear();
         (self.began_at, self.covered) = (now, -(now - self.halved_at).as_secs_f64());

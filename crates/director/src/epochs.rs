@@ -17,7 +17,8 @@ use crate::situation::Situation;
 
 /// A proposal that shows no progress for this long is superseded. It doubles each time in a row.
 const PATIENCE: Duration = Duration::from_secs(4);
-/// Of an epoch change: the order and its answer, a seal, and the first entry. Each may take twice the quickest.
+/// The round trips of an epoch change: the order and its answer, a seal, and the first entry. Each may take twice the
+/// quickest.
 const ROUND_TRIPS: u32 = 2 * 3;
 /// How long a new shard waits for a home member before it starts elsewhere.
 const WAIT_AT_CREATION: Duration = Duration::from_secs(3);
@@ -350,7 +351,7 @@ impl Situation<'_> {
         })
     }
 
-    /// With no full copy left, `ebb recover` starts the shard again on a member that has none of it.
+    /// Chooses the member on which `ebb recover` starts the shard again when no full copy is left.
     fn primary_of_empty_shard(&self) -> Option<MemberId> {
         let members = self.home.iter().copied().chain(self.roster.up_from(self.record.id.0.into()));
         members

@@ -13,7 +13,8 @@ use crate::roster::Roster;
 use crate::situation::Situation;
 use crate::{ClusterMap, Settings};
 
-/// None of it is committed: members tell the next leader again. Only the `Director` can change it.
+/// What the leader knows in its term. None of it is committed: members tell the next leader again. Only the `Director`
+/// can change it.
 pub(crate) struct Facts {
     pub now: Time,
     pub settings: Settings,
@@ -169,7 +170,7 @@ impl<'a> View<'a> {
         self.map.policy.awaited.iter().copied().filter(move |member| !has_run(member))
     }
 
-    /// Otherwise no lease is renewed, as far as the leader can tell.
+    /// Whether most of the weight is up. Otherwise no lease is renewed, as far as the leader can tell.
     pub fn has_most_members(self) -> bool {
         let weights = self.map.weights();
         weights.most(|member| self.roster.is_up(member)) || weights.is_empty()

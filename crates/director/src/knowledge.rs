@@ -34,7 +34,7 @@ pub(crate) struct Knowledge {
     pub routed_to: Option<MemberId>,
     /// A step for it is proposed and not applied, so its record is about to change.
     pub in_flight: bool,
-    /// It takes writes, and when it was last steered it had nothing to do but wait.
+    /// The shard takes writes, and when it was last steered it had nothing to do but wait.
     pub is_waiting: bool,
 }
 
@@ -49,7 +49,7 @@ pub(crate) enum Harm {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Holder {
     pub full: bool,
-    /// It says that a copy is in, which the primary may not have confirmed.
+    /// The holder says that a copy is in, which the primary may not have confirmed.
     pub has_installed: bool,
     /// Its log reaches at least this far.
     pub last: Position,
@@ -82,11 +82,11 @@ impl Attempt {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
-    /// It held up the primary `of`.
+    /// The member held up the primary `of`.
     Stalled { of: MemberId },
     /// Its data doesn't connect to the primary's log, so it can come back only as a learner.
     Unconnected,
-    /// It failed to prepare an epoch as the primary.
+    /// The member failed to prepare an epoch as the primary.
     Unfit,
 }
 

@@ -1,11 +1,13 @@
-//! Puts planned changes of epoch off for a moment. A backup's cut needs an instant at which no shard is between two.
+//! Puts planned changes of epoch off for a moment. A backup's consistent snapshot needs an instant at which no shard
+//! is between two.
 
 use std::time::Duration;
 
 use ebb_protocol::Time;
 
 const LONGEST: Duration = Duration::from_secs(2);
-/// After each lull, so that a backup that gets no cut anyway leaves a drain most of the time.
+/// A lull is followed by a rest of this many times its length, so that a backup that gets no snapshot anyway leaves a
+/// drain most of the time.
 const REST_IN_LULLS: u32 = 2;
 
 #[derive(Default)]

@@ -22,7 +22,7 @@ use crate::situation::{Condition, Situation};
 const PROMPT_EPOCH_CHANGE: Duration = Duration::from_secs(1);
 
 impl Situation<'_> {
-    /// As far as the leader knows. `silent` members count as down.
+    /// The shard's condition, as far as the leader knows. `silent` members count as down.
     pub fn condition(&self, silent: &BTreeSet<MemberId>) -> Condition {
         let copies = self.sources().filter(|member| !silent.contains(member)).count();
         Condition { is_writable: self.is_in_order(silent), copies }
@@ -71,7 +71,7 @@ pub(crate) struct Observer<'a> {
 }
 
 impl Observer<'_> {
-    /// After a round of pings, it claims no more than that has confirmed.
+    /// Describes the cluster. After a round of pings, it claims no more than that round has confirmed.
     pub fn observe(&self, confirmed: Option<&Confirmed>) -> Observation {
         let silent = &confirmed.map(|it| it.silent.clone()).unwrap_or_default();
         let (mut short_shards, mut last_copies) = (BTreeMap::new(), BTreeMap::new());

@@ -21,7 +21,7 @@ use crate::roster::QUIET;
 use crate::situation::{Condition, Situation};
 use crate::{Action, RequestId, SessionId};
 
-/// Unless the round is patient, or a member's round trip is known to take longer.
+/// How long a round waits for answers, unless it is patient or a member's round trip is known to take longer.
 const LONGEST_WAIT: Duration = Duration::from_millis(1100);
 /// About as long as a shard takes to change hands. Each later pause is twice as long.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -35,7 +35,7 @@ pub(crate) struct PingRounds {
 /// What a round has shown.
 #[derive(Default)]
 pub(crate) struct Confirmed {
-    /// They have a session, and haven't answered on it.
+    /// The members that have a session, and haven't answered on it.
     pub silent: BTreeSet<MemberId>,
     /// The best that each shard has been shown to be in.
     shards: Vec<Condition>,
@@ -62,7 +62,7 @@ struct Round {
     extension: Duration,
     is_patient: bool,
     is_roll_call: bool,
-    /// Set while it waits for those that it has asked again.
+    /// This is set while the round waits for the members that it has asked again.
     next_look: Option<Time>,
     pause: Duration,
     awaited: BTreeMap<MemberId, SessionId>,
@@ -71,7 +71,7 @@ struct Round {
 }
 
 impl Confirmed {
-    /// As much of `believed` as has been shown.
+    /// Returns as much of `believed` as the members have shown.
     pub fn limit(&self, shard: ShardId, believed: Condition) -> Condition {
         if !Guard::MembersConfirmStatus.holds() {
             return believed;
@@ -219,13 +219,14 @@ impl Round {
     }
 }
 
-/// On evidence from just before a member came back. The commit of the step, or the next heartbeat, will tell.
+/// Whether the shard may fail over on evidence from just before a member came back. The commit of the step, or the next
+/// heartbeat, will tell.
 fn may_be_about_to_fail_over(situation: Situation) -> bool {
     situation.known.in_flight
         || situation.replicas().iter().any(|it| situation.health.waits_for_its_disk(it.member))
 }
 
-/// In a planned change, the proposed epoch serves before it is activated.
+/// The epochs that may be serving. In a planned change, the proposed epoch serves before it is activated.
 fn epochs(situation: Situation<'_>) -> impl Iterator<Item = &Epoch> {
     situation.active().into_iter().chain(situation.record.proposed.as_ref().map(|next| &next.epoch))
 }

@@ -23,7 +23,7 @@ use crate::{Action, ClusterMap, RequestId, scramble};
 const TIME_LIMIT: Duration = Duration::from_secs(2);
 /// The nonce, the leader's commit and the deletion may each wait for a sync that has just begun, and then for their own.
 const SYNCS_TO_A_DELETION: u32 = 6;
-/// The same, in rounds, since one takes at least a sync and mostly two.
+/// The time to a deletion in rounds, since a round takes at least a sync and mostly two.
 const ROUNDS_TO_A_DELETION: u32 = 4;
 /// A primary may meet an order with silence, as when it is still opening its epoch.
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
@@ -31,7 +31,7 @@ const REPEAT_AFTER: Duration = Duration::from_millis(500);
 const WAIT_FOR_NOTERS: Duration = Duration::from_millis(400);
 
 const TOO_FEW_REPLICAS: &str = "fewer than 3 full, live replicas on members that stay";
-/// Until then, a member that isn't up may only be slow to find a new leader.
+/// For this long, a member that isn't up may only be slow to find a new leader.
 const SURELY_DOWN: Duration = Duration::from_secs(10);
 
 pub(crate) struct Proofs {
@@ -50,10 +50,10 @@ struct Round {
     repeat_at: Time,
     /// The shards still to answer, each with the epoch whose primary was asked.
     open: BTreeMap<ShardId, Option<EpochNumber>>,
-    /// Whose epochs may have changed since they were asked.
+    /// The shards whose epochs may have changed since they were asked.
     changed: BTreeSet<ShardId>,
     proved: BTreeMap<ShardId, Epoch>,
-    /// The leavers', as they were when it began.
+    /// The leavers' exclusions, as they were when the round began.
     exclusions: BTreeMap<MemberId, Exclusion>,
 }
 

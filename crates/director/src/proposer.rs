@@ -30,7 +30,7 @@ pub(crate) struct Proposer {
     copied: BTreeMap<MemberId, Step>,
     /// What members know to be committed. It is recorded from time to time, and ahead of a shard's next proposal.
     commits: BTreeMap<ShardId, EntryId>,
-    /// Each with when it was proposed.
+    /// The commands on their way, each with when it was proposed.
     in_flight: BTreeMap<u64, (Time, Vec<Sequel>)>,
 }
 
@@ -87,7 +87,7 @@ impl Proposer {
         self.gathered.push((Step::Committed(commits), Sequel::HearingRecorded));
     }
 
-    /// By a command that changes nothing, unless another is on its way.
+    /// Raises the map's version by a command that changes nothing, unless another is on its way.
     pub fn raise_version(&mut self) {
         if self.gathered.is_empty() && self.in_flight.is_empty() {
             self.push(Step::Committed(Vec::new()));

@@ -27,7 +27,7 @@ pub(crate) struct Publisher {
     routes: BTreeSet<ShardId>,
     changed_gateways: BTreeSet<MemberId>,
     gateways: BTreeMap<MemberId, Option<GatewayAddress>>,
-    /// Without these changes, clients are sent to a member that is gone.
+    /// The changes must go at once, since without them clients are sent to a member that is gone.
     is_urgent: bool,
     last_broadcast: Time,
     peer_changes: Tally,

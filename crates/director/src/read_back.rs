@@ -122,7 +122,8 @@ fn unread_bytes(
     orders.iter().filter(|(_, order)| !order.shards.is_empty()).map(unread).collect()
 }
 
-/// For a removal that hasn't begun. Members then know their speeds from the scrub, in which each had its disk to itself.
+/// Forecasts the reading for a removal that hasn't begun. Members then know their speeds from the scrub, in which each
+/// had its disk to itself.
 pub(crate) fn preview(view: View, unread: &BTreeMap<MemberId, u64>) -> ReadBackForecast {
     let disk_of = |member: MemberId| view.roster.get(member).and_then(|it| it.disk).map(|disk| disk.id);
     let mut readers = BTreeMap::new();

@@ -35,7 +35,7 @@ struct Round<'a> {
     layout: Reassignment<'a>,
     backlogs: BTreeMap<usize, Backlog>,
     lone_speed: f64,
-    /// In bytes a second.
+    /// A receiver crawls if its best speed is under this many bytes a second.
     crawl: f64,
     most_sets: usize,
     is_of_a_small_request: bool,

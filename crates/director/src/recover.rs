@@ -73,13 +73,13 @@ impl Situation<'_> {
             && !self.replicas().iter().any(|replica| self.roster.has_stayed(replica))
     }
 
-    /// Those that are away, and that no person has given up.
+    /// The replicas that are away, and that no person has given up.
     fn awaited_replicas(&self) -> impl Iterator<Item = MemberId> {
         let members = self.replicas().iter().map(|replica| replica.member);
         members.filter(|member| !self.roster.is_up(*member) && !self.map.given_up.contains(member))
     }
 
-    /// Those that are back on a disk that is empty, damaged or from before the epoch.
+    /// The replicas that are back on a disk that is empty, damaged or from before the epoch.
     fn spoilt_replicas(&self) -> impl Iterator<Item = MemberId> {
         let others = self.replicas().iter().filter(|replica| self.witnessed(replica).is_none());
         others.map(|replica| replica.member).filter(|member| self.roster.is_up(*member))

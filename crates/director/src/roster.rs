@@ -26,9 +26,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Liveness {
-    /// Not heard from in this term, and not judged yet.
+    /// The member hasn't been heard from in this term, and isn't judged yet.
     Expected,
-    /// In session, with its boot committed.
+    /// The member is in session, with its boot committed.
     Up,
     Down,
 }
@@ -39,11 +39,11 @@ pub(crate) struct Session {
     pub start: Start,
     pub config: MemberConfig,
     pub heard_at: Time,
-    /// As last reported.
+    /// The counts that the member last reported.
     pub answered: Option<ebb_protocol::control::Answered>,
     pub copied_bytes: u64,
     pub read_back: ebb_protocol::read_back::ReadBackReport,
-    /// The digest of those that it goes by.
+    /// The digest of the weights that the member goes by.
     pub weights: u64,
     /// The latest versions of the map that it was asked to sync a note of, and has.
     pub asked_to_note: u64,
@@ -84,14 +84,14 @@ pub(crate) struct Roster {
     last_restart: Option<Time>,
     /// When a member that was said to be switched off last came back, while others were still away.
     pub last_return: Option<Time>,
-    /// It gathers the lease for all, for as long as it is up.
+    /// The member that gathers the lease for all, for as long as it is up.
     gatherer: Option<MemberId>,
     /// Most of the weight has registered with this leader.
     pub has_met_most: bool,
     /// The latest version of the map of which most are known to have synced a note.
     pub noted_by_most: u64,
     pub awaits_notes_since: Option<Time>,
-    /// So many have told this leader what they know that the map can't be old, and their commits are recorded.
+    /// So many members have told this leader what they know that the map can't be old, and their commits are recorded.
     pub has_heard_enough: bool,
 }
 

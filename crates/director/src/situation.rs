@@ -83,7 +83,7 @@ impl<'a> Situation<'a> {
         self.active().is_some_and(|epoch| self.known.damaged.contains_key(&epoch.primary))
     }
 
-    /// With no sound primary to confirm that a copy is in, its target's word is taken.
+    /// Whether the member is taken at its word that it has the files, since no sound primary can confirm that.
     fn claims_files(&self, member: MemberId) -> bool {
         self.known.holders.get(&member).is_some_and(|holder| holder.full || holder.has_installed)
             && (self.decision.is_some() || !self.is_serving() || self.has_damaged_primary())

@@ -61,7 +61,7 @@ impl Situation<'_> {
         })
     }
 
-    /// Of those that have rows or may yet bring them back, the ones that are least in doubt.
+    /// The members that are least in doubt, of those that have rows or may yet bring them back.
     pub fn best_holders(&self) -> BTreeSet<MemberId> {
         let has_rows = |&member: &MemberId| match self.roster.is_up(member) {
             // Its report of holes may be on its way.

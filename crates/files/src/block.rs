@@ -11,7 +11,7 @@ pub const HEADER_BYTES: usize = 16;
 #[derive(Clone, Copy)]
 pub struct BlockFormat {
     pub tag: [u8; 4],
-    /// Of the checksum.
+    /// The seed of the checksum.
     pub seed: u64,
 }
 
@@ -72,7 +72,7 @@ impl BlockFormat {
     }
 }
 
-/// Of a block that is known to be whole.
+/// Reads the checksum from a block that is known to be whole.
 pub fn checksum_of(block: &[u8]) -> u64 {
     u64::from_le_bytes(block[8..HEADER_BYTES].try_into().expect("a checksum has 8 bytes"))
 }

@@ -16,7 +16,7 @@ pub fn with_checksum(object: &[u8]) -> Vec<u8> {
     [&field_for(rest), rest].concat()
 }
 
-/// Those of release 0.4.0 have none.
+/// Whether the object begins with a checksum. The objects of release 0.4.0 have none.
 pub fn has_checksum(object: &[u8]) -> bool {
     object.starts_with(START)
 }

@@ -13,7 +13,8 @@ use rustix::io::Errno;
 
 use crate::unproved::drop_clean_pages;
 
-/// Even a clean file's sync flushes the device's cache. The kernel merges flushes that wait together.
+/// How many files are synced at once. Even a clean file's sync flushes the device's cache. The kernel merges flushes
+/// that wait together.
 const AT_ONCE: usize = 16;
 
 /// Makes a folder durable, with the names that lead to it and all that it holds, but for what `is_skipped`.
@@ -23,7 +24,8 @@ pub fn sync_found(folder: &Path, is_skipped: impl Fn(&Path) -> bool) -> io::Resu
     sync_each(&list(folder, is_skipped, usize::MAX))
 }
 
-/// The same for a folder that may be huge and remote. Past `most` files, its whole file system is synced instead.
+/// Like [`sync_found`], for a folder that may be huge and remote. Past `most` files, its whole file system is synced
+/// instead.
 pub fn sync_found_or_disk(folder: &Path, most: usize) -> io::Result<()> {
     let found = list(folder, |_| false, most);
     if found.len() > most {

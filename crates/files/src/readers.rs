@@ -21,13 +21,14 @@ const F_SETSIG: libc::c_int = 10;
 
 #[derive(Default)]
 pub struct Readers {
-    /// Since it began, nobody else has had the file open, and earlier copies are outdated.
+    /// A watch since whose start nobody else has had the file open. Earlier copies are outdated.
     quiet_watch: Option<i32>,
 }
 
 impl Readers {
-    /// For between a sync of the log and the news of it. Calls `outdate` if the file may have been read since that last
-    /// succeeded, which is every time where the kernel can't tell. Any descriptor but `log` counts as a reader's.
+    /// Call this after the log's fsync, and before acknowledging it. It calls `outdate` if the file may have been read
+    /// since `outdate` last succeeded, which is every time where the kernel can't tell. Any descriptor but `log` counts
+    /// as a reader's.
     pub fn outdate_copies(
         &mut self,
         (log, path): (&File, &Path),

@@ -34,7 +34,7 @@ pub enum Origin {
     /// The folder is new, or from a release without stamps.
     #[default]
     Unstamped,
-    /// They were written in this folder, and the log came at least so far.
+    /// The files were written in this folder, and the log came at least so far.
     Original(Progress),
     Copy,
 }

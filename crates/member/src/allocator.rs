@@ -41,7 +41,7 @@ impl Allocator {
     }
 }
 
-/// Without the pages of files, the program's own among them.
+/// The process's resident memory, without the pages of files, the program's own among them.
 fn resident_bytes() -> Option<u64> {
     let pages = procfs::process::Process::myself().and_then(|process| process.statm()).ok()?;
     Some(pages.resident.saturating_sub(pages.shared) * procfs::page_size())

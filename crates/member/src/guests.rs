@@ -28,7 +28,7 @@ const ENDED: NetError = NetError::Refused("the gateway's token is not valid here
 pub struct Guests {
     keys: GuestKeys,
     directory: RefCell<DirectoryFile>,
-    /// With when the machine booted, by the orchestrator's clock.
+    /// The users that the agent lists, and when the machine booted by the orchestrator's clock.
     listed: RefCell<(Users, Option<Duration>)>,
     /// The tokens that have been used, and are still valid.
     in_use: RefCell<BTreeMap<TokenId, watch::Sender<Option<Rights>>>>,
@@ -69,7 +69,7 @@ impl Guests {
         })
     }
 
-    /// From its return on, no request is taken by a token that the agent has struck out.
+    /// Reads the agent's list again. Once this returns, no request is taken by a token that the agent has struck out.
     pub fn catch_up(&self) {
         if let Some(directory) = self.directory.borrow_mut().read_if_changed() {
             let of_this_boot = directory.booted.filter(|(boot, _)| boot_id().is_ok_and(|own| own == *boot));

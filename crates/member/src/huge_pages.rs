@@ -65,7 +65,7 @@ fn gather() -> ProcResult<()> {
     Ok(())
 }
 
-/// For before the store is open, when only its files tell how much it holds.
+/// Chooses the pages before the store is open, when only its files tell how much it holds.
 pub fn suit_folder(folder: &Path) {
     let files = std::fs::read_dir(folder).into_iter().flatten().flatten();
     let mut sizes = files.filter_map(|file| file.metadata().ok()).map(|file| file.len());

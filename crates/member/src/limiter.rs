@@ -27,7 +27,7 @@ pub struct Limiters {
 
 #[derive(Default)]
 struct State {
-    /// By direction.
+    /// One bucket for each direction.
     buckets: [Bucket; 2],
     window: Option<Window>,
     round_trips: BTreeMap<MemberId, Duration>,

@@ -57,7 +57,8 @@ impl LoadMeter {
     }
 }
 
-/// Those numbers are the bytes read and written in one file, and the time on a core and waiting for one in the other.
+/// Reads a file's first two numbers. They are the bytes read and written in one file, and the time on a core and
+/// waiting for one in the other.
 fn first_two(file: &Option<File>) -> Option<[u64; 2]> {
     let mut text = [0; 128];
     let length = file.as_ref()?.read_at(&mut text, 0).ok()?;

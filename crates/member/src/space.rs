@@ -63,7 +63,7 @@ impl Space {
         self.meter.set_log_share(share);
     }
 
-    /// As of the last measurement.
+    /// The sum of the shares of time for which the disk's logs wait, as of the last measurement.
     pub fn waiting_logs(&self) -> f64 {
         self.meter.waiting_logs()
     }

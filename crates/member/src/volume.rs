@@ -50,12 +50,13 @@ pub struct Volume {
     high_water_dir: PathBuf,
     stamp: Mutex<TimedStamp>,
     pub origin: Origin,
-    /// Of the files that were found. It runs while the log is read.
+    /// The thread that syncs the files that were found. It runs while the log is read.
     syncing: Option<JoinHandle<io::Result<()>>>,
 }
 
 impl Volume {
-    /// Also makes it the working directory. Files are opened from there, so none is on a disk that is mounted over it.
+    /// Locks the volume, and makes it the working directory. Files are opened from there, so none is on a disk that is
+    /// mounted over it.
     pub fn lock(path: &Path, high_water_dir: &Path) -> anyhow::Result<Volume> {
         let lock = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         lock.lock().context("cannot lock the volume")?;
@@ -162,7 +163,7 @@ impl Volume {
     }
 }
 
-/// In the working directory. A mirror is synced if it is used.
+/// Syncs the files in the working directory. A mirror is synced if it is used.
 fn sync_found(synced: Option<SyncedTables>) -> io::Result<()> {
     let data = Path::new(".").join(DATA);
     ebb_files::sync_found(Path::new("."), |file| {

@@ -25,7 +25,7 @@ use crate::zones::{self, ZoneCounts};
 #[derive(Clone, Copy)]
 enum Wording {
     SpecKeys,
-    /// As far as `ebb scale` has flags for what was asked.
+    /// An `ebb scale` command, as far as it has flags for what was asked.
     ScaleCommand,
     /// A change of size that has to come before the request.
     ScaleFirst,

@@ -67,7 +67,7 @@ pub fn bound_at(world: &World, members: u32) -> Option<Bound> {
     }
 }
 
-/// With what rules out one member fewer, or else every size.
+/// The least safe size, with what rules out one member fewer, or else every size.
 pub fn least_size(world: &World) -> (Option<u32>, Option<Bound>) {
     let present = world.cluster.spec.members;
     let (mut too_few, mut enough) = ((COPIES as u32 - 1, Bound::Coordinators), present);
@@ -87,7 +87,7 @@ pub fn least_size(world: &World) -> (Option<u32>, Option<Bound>) {
     (Some(enough), Some(too_few.1))
 }
 
-/// Of the line of least squares.
+/// The slope of the line of least squares.
 fn slope(points: &[(f64, f64)]) -> f64 {
     let mean = |of: fn(&(f64, f64)) -> f64| points.iter().map(of).sum::<f64>() / points.len() as f64;
     let (mean_x, mean_y) = (mean(|it| it.0), mean(|it| it.1));

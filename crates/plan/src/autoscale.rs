@@ -23,9 +23,9 @@ const LONGEST_GAP_SECONDS: i64 = 360;
 pub const SAVE_INTERVAL: Duration = Duration::from_secs(300);
 
 pub enum Resizing {
-    /// With the reason.
+    /// The new size, with the reason.
     To(u32, String),
-    /// It is too small, and can't be grown.
+    /// The cluster is too small, and can't be grown.
     Stuck(String),
 }
 

@@ -28,12 +28,12 @@ pub fn reported<'a>(world: &'a World) -> impl Iterator<Item = Wait> + 'a {
         .map(|blockage| explain(world, blockage))
 }
 
-/// Those of [`reported`] that cost more than time.
+/// The waits among [`reported`] that cost more than time.
 pub fn harmful(world: &World) -> Vec<Wait> {
     reported(world).filter(|wait| wait.harm > Harm::Delay).collect()
 }
 
-/// Those of [`reported`] about copies that are counted, and can't be counted on.
+/// The waits among [`reported`] about copies that are counted, and can't be counted on.
 pub fn doubts(world: &World) -> Vec<Wait> {
     world.blockages().filter(|it| it.kind == Hindrance::InDoubt).map(|it| explain(world, it)).collect()
 }

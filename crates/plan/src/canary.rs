@@ -84,14 +84,14 @@ pub fn unmet(world: &World) -> Option<Wait> {
     })
 }
 
-/// For members whose kills no config explains.
+/// The warning for members whose kills no config explains.
 pub fn warning(world: &World) -> Option<String> {
     let members = ids(world.members().filter(|it| kills(world, it).is_some_and(|it| it.count >= SUSPICIOUS)));
     let text = |names| format!("signals keep ending {names}; check the hosts' memory, and their kernel logs");
     Some(Wait::about(world, members, text)?.text)
 }
 
-/// Until a config is suspected, nothing can tell its kills from anybody else's.
+/// The warning for the first kills. Until a config is suspected, nothing can tell its kills from anybody else's.
 pub fn early_warning(world: &World) -> Option<String> {
     earlier_config(world)?;
     let members = ids(world.members().filter(|it| kills(world, it).is_some_and(|it| it.count < SUSPICIOUS)));
@@ -107,7 +107,7 @@ fn suspicion(world: &World) -> Suspicion {
     noted.unwrap_or(Suspicion { config, canary: None, uncured: BTreeSet::new() })
 }
 
-/// Until the spec's config is settled, its trial judges it.
+/// The config to go back to, once the spec's is settled. Until then, its trial judges it.
 fn earlier_config(world: &World) -> Option<Config> {
     world.state.previous_config.filter(|_| world.state.settled_config == Some(world.cluster.spec.config))
 }

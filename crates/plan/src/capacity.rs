@@ -47,7 +47,7 @@ fn reported(host: &Host, cluster: ClusterId, member: MemberId) -> u64 {
 }
 
 impl<'a> Disks<'a> {
-    /// In the steps of [`Disks::fullness_with`].
+    /// The limit, in the steps of [`Disks::fullness_with`].
     pub const FULLNESS_AT_LIMIT: u32 = Limit::Admit as u32 / (FULLNESS_STEP * 100.0) as u32;
 
     pub fn new(world: &World<'a>) -> Self {
@@ -106,12 +106,12 @@ impl Disk {
     }
 }
 
-/// As its agent last saw it, which agrees with the rest of that agent's figures.
+/// The member's bytes as its agent last saw them, which agrees with the rest of that agent's figures.
 fn on_disk(world: &World, member: &Member) -> u64 {
     member.host.map_or(0, |host| reported(host, world.cluster.id, member.id))
 }
 
-/// After the splits that the spec asks for, since those go first.
+/// The shards' sizes after the splits that the spec asks for, since those go first.
 fn grain(world: &World, data: u64) -> Grain {
     let first = crate::shards::admit(world, &world.cluster.spec).unwrap_or(1) as usize;
     let present = crate::shards::present(world).max(first).max(1) as u64;
@@ -179,7 +179,7 @@ pub struct Forecast<'a> {
     data: u64,
     limit: Limit,
     disks: Disks<'a>,
-    /// The indexes of those that are at the limit.
+    /// The indexes of the disks that are at the limit.
     full_disks: Vec<usize>,
     /// One for each share.
     holders: Vec<Holder>,

@@ -14,7 +14,7 @@ use crate::world::World;
 
 const DAY_MILLIS: u64 = 24 * 3600 * 1000;
 
-/// Also after a clock has gone back by a day, which would otherwise put it off.
+/// A round is due after a day, and also after a clock has gone back by a day, which would otherwise put it off.
 pub fn due(world: &World, seen: &Observation) -> Option<Change> {
     let last = match seen.comparisons.begun {
         0 => world.cluster.metadata.creation_timestamp.as_millisecond(),

@@ -36,17 +36,17 @@ pub enum Step {
     Rest,
 }
 
-/// For the coordinators, in this order.
+/// What the operator asks of the coordinators, in this order.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Orders {
     pub changes: Vec<Change>,
     /// An `onceWindow` that drops tokens, to set once the orchestrator vouches for the spec.
     pub shorter_window: Option<std::time::Duration>,
-    /// To prove, and then record with [`record_verified`].
+    /// The members to prove, and then record with [`record_verified`].
     pub verify: BTreeSet<MemberId>,
-    /// To prove and retire. They have no volume, and so no place in the ledger.
+    /// The members to prove and retire. They have no volume, and so no place in the ledger.
     pub retire: BTreeSet<MemberId>,
-    /// To take a ticket for, prove again and delete. Some may be tombstones whose proof has lapsed.
+    /// The members to take a ticket for, prove again and delete. Some may be tombstones whose proof has lapsed.
     pub destroy: BTreeSet<MemberId>,
     /// No longer held. To renew the exclusions of, and then record with [`crate::record_renewed`].
     pub renew: BTreeSet<MemberId>,

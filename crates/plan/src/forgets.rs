@@ -34,7 +34,8 @@ fn needs_the_absence(world: &World, member: &Member) -> bool {
     !is_done_without && member.pod.is_none() && zones.len() < COPIES && !are_most_gone(world)
 }
 
-/// By the coordinators' list, since an old store may lack some of a host's members.
+/// The change that tells the coordinators who is given up. It goes by their list, since an old store may lack some of a
+/// host's members.
 pub fn change(world: &World, seen: &Observation) -> Option<Change> {
     let given_up = given_up(world.state, with_hosts(world, seen.members.iter()));
     // They don't say which commands they have, and a new request may be another for the same members.
@@ -42,7 +43,7 @@ pub fn change(world: &World, seen: &Observation) -> Option<Change> {
     (may_be_new || given_up.keys().ne(&seen.given_up)).then_some(Change::GiveUpUntilBack(given_up))
 }
 
-/// Each with whether it is up.
+/// Pairs each member with its host, and with whether the member is up.
 fn with_hosts<'a>(
     world: &'a World,
     views: impl Iterator<Item = &'a MemberView>,

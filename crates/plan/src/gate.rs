@@ -10,17 +10,17 @@ use jiff::Timestamp;
 
 /// A drain may well double the time of a request, so it takes this many times the usual one to stop a change.
 const SLOWDOWN: u64 = 4;
-/// And this much more than the usual one, since a multiple of very little is noise.
+/// A latency must also be this much more than the usual one, since a multiple of very little is noise.
 const LEAST_SLOWDOWN_MICROS: u64 = 20_000;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Verdict {
     Converged,
-    /// On its way, or held by a person.
+    /// The change is on its way, or held by a person.
     Busy,
-    /// It waits for something that may need a person. That is no trouble for as long as data moves.
+    /// The change waits for something that may need a person. That is no trouble for as long as data moves.
     Blocked(String),
-    /// It may pass by itself, as it does when pods are deleted.
+    /// The trouble may pass by itself, as it does when pods are deleted.
     Troubled(String),
     Failed(String),
 }

@@ -69,7 +69,7 @@ pub fn warnings(world: &World) -> impl Iterator<Item = String> {
     warnings.into_iter().flatten()
 }
 
-/// Of those whose gateways serve the cluster. `None` if there are none.
+/// The hosts for which `holds` is true, of those whose gateways serve the cluster. `None` if there are none.
 fn hosts_where<'a>(world: &World<'a>, holds: impl Fn(&Host) -> bool) -> Option<Vec<&'a str>> {
     let serves = |host: &Host| host.gateway.clients_of(world.cluster.name()).is_some();
     let hosts = world.snapshot.hosts.iter().filter(|(_, host)| serves(host) && holds(host));

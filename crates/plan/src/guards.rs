@@ -92,7 +92,7 @@ pub fn follow_autoscale(cluster: &Cluster, file: &mut ClusterSpec) -> bool {
     follows
 }
 
-/// Whether they agree in every key that `ebb scale` can set.
+/// Whether two specs agree in every key that `ebb scale` can set.
 pub fn is_scaled_alike(one: &ClusterSpec, other: &ClusterSpec) -> bool {
     let keys = |spec: &ClusterSpec| (size(spec), spec.coordinator_zones, spec.drain_rate, spec.volume_size);
     keys(one) == keys(other)

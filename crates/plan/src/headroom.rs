@@ -28,7 +28,8 @@ pub struct WorstLoss {
 }
 
 impl WorstLoss {
-    /// Once the plan is carried out. `None` if the data is unmeasured, or too few zones would be left to rebuild in.
+    /// The worst loss of a zone once the plan is carried out. `None` if the data is unmeasured, or too few zones would
+    /// be left to rebuild in.
     pub fn new(world: &World, plan: &Membership, limit: Limit) -> Option<WorstLoss> {
         let forecast = world.observation.map(|_| Forecast::new(world, plan, Goal::EndsUnder(limit)))?;
         let zones = BTreeSet::from_iter(forecast.shares.iter().map(|share| share.zone));
@@ -42,7 +43,7 @@ impl WorstLoss {
         losses.max_by(|a, b| a.shortfall.cmp(&b.shortfall).then(a.fullness.total_cmp(&b.fullness)))
     }
 
-    /// As the cluster is now to be.
+    /// The worst loss for the cluster as it is now to be.
     pub fn of(world: &World, plan: &Membership) -> Option<WorstLoss> {
         WorstLoss::new(world, plan, Limit::Repair)
     }
@@ -137,7 +138,7 @@ pub fn warning(world: &World, loss: Option<&WorstLoss>) -> Option<String> {
     Some(format!("the data has outgrown its headroom: {problem}; add members or disk space"))
 }
 
-/// Of the cluster as the plan leaves it, with these voters, and with every member up.
+/// The losses that the cluster survives as the plan leaves it, with these voters, and with every member up.
 pub fn tolerance(world: &World, plan: &Membership, voters: &BTreeSet<MemberId>) -> Tolerance {
     let joiners = plan.joiners.iter().map(|new| (new.id, new.host.zone.as_str()));
     let members = world.members().map(|it| (it.id, it.zone())).chain(joiners);

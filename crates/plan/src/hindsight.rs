@@ -25,6 +25,6 @@ pub struct Hindsight<'a> {
     pub is_unconfirmed: bool,
     /// A host that counts as ready, but has not shown its labels since the start. The store may be an old copy.
     pub awaited_host: Option<&'a str>,
-    /// For a rollout's gate. A retiring host that the cluster isn't asked to leave yet says nothing of a change.
+    /// A rollout's gate sets this. A retiring host that the cluster isn't asked to leave yet says nothing of a change.
     pub overlooks_retiring_hosts: bool,
 }

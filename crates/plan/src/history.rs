@@ -40,7 +40,7 @@ pub fn undoing(cluster: &Cluster, history: &[PastChange], change: &PastChange) -
     }
 }
 
-/// Only a spec that names them changes these keys, in either direction.
+/// Returns `spec` with the present safeguards. Only a spec that names them changes these keys, in either direction.
 pub(crate) fn with_guards_of(present: &ClusterSpec, spec: ClusterSpec) -> ClusterSpec {
     let ClusterSpec { deletion_protection, tls, backup, once_window, .. } = present.clone();
     ClusterSpec { deletion_protection, tls, backup, once_window, ..spec }

@@ -32,7 +32,7 @@ pub fn add_demands<'a>(report: &'a ProcessorReport, demands: &mut BTreeMap<&'a s
     }
 }
 
-/// It was measured some seconds ago, so it is taken to have fallen if the requests have.
+/// The present demand. It was measured some seconds ago, so it is taken to have fallen if the requests have.
 pub fn present(world: &World) -> Option<Demand> {
     let (measured, seen) = (world.snapshot.demands.present?, world.observation?);
     Some(
@@ -73,7 +73,7 @@ pub fn percent(share: f64) -> String {
     format!("{:.0}%", share * 100.0)
 }
 
-/// For a request that takes members or hosts away.
+/// Warns of an overload that a request would cause by taking members or hosts away.
 pub fn warning(after: &World, plan: &Membership, load: Option<LoadPreview>) -> Option<String> {
     plan.leavers.keys().next()?;
     if let Some(load) = load.filter(overloads) {

@@ -43,7 +43,7 @@ impl Cause {
         matches!(self, Cause::HostRetiring | Cause::Replaced)
     }
 
-    /// It may be its host's fault.
+    /// Whether the cause may be the fault of the member's host.
     pub fn is_failure(self) -> bool {
         matches!(self, Cause::Dead | Cause::Replaced)
     }
@@ -83,7 +83,7 @@ pub struct Joiner<'a> {
 /// The changes to the roster that are still to be made.
 #[derive(Clone, Default)]
 pub struct Membership<'a> {
-    /// Not marked yet.
+    /// The leavers that are not marked yet.
     pub leavers: BTreeMap<MemberId, Cause>,
     /// Marked, and wanted back.
     pub recalled: BTreeSet<MemberId>,
@@ -137,7 +137,8 @@ impl<'a> Membership<'a> {
         plan
     }
 
-    /// Such a host was called safe to stop for what it had then, and may go off at any moment.
+    /// Objects if a member would move to a host in maintenance. Such a host was called safe to stop for what it had
+    /// then, and may go off at any moment.
     fn move_into_maintenance(&self, world: &World) -> Option<String> {
         let retiring = self.leavers.iter().filter(|(_, cause)| **cause == Cause::HostRetiring);
         let zones = BTreeSet::from_iter(retiring.map(|(id, _)| world.members[id].zone()));
@@ -310,7 +311,8 @@ impl<'a> Membership<'a> {
         }
     }
 
-    /// By host: the members that the running operation has given up on, those that it is about to, and slow ones.
+    /// Counts each host's failures: the members that the running operation has given up on, those that it is about to,
+    /// and slow ones.
     fn failures(&self, world: &World) -> BTreeMap<String, u32> {
         let mut failures = world.running_operation().map(|it| it.failures.clone()).unwrap_or_default();
         let is_failing = |member: &&Member| {
@@ -348,7 +350,7 @@ impl<'w, 'a> Tenancy<'w, 'a> {
         *self.on_disk.entry(self.disks.index(host)).or_default() += members;
     }
 
-    /// Of the host's disk, with `more` members on it.
+    /// The fullness of the host's disk, with `more` members on it.
     pub fn fullness(&self, host: &str, more: i32) -> u32 {
         let disk = self.disks.index(host);
         let members = self.on_disk.get(&disk).unwrap_or(&0) + more;
@@ -383,7 +385,7 @@ pub fn stayers<'w, 'a>(world: &'w World<'a>) -> impl Iterator<Item = &'w Member<
     })
 }
 
-/// A zone with fewer of them is the one to round down.
+/// Counts each zone's stayers. A zone with fewer of them is the one to round down.
 pub fn stayers_by_zone(world: &World) -> ZoneCounts {
     tally(stayers(world).map(Member::zone))
 }

@@ -77,7 +77,7 @@ fn is_gone(world: &World, member: &MemberId) -> bool {
     world.members.get(member).is_some_and(|it| it.is_given_up)
 }
 
-/// So many coordinators were on hosts that a person has given up on that the rest can't elect a leader.
+/// Whether so many coordinators were on hosts that a person has given up on that the rest can't elect a leader.
 pub fn are_most_gone(world: &World) -> bool {
     let voters = world.voters();
     !voters.is_empty() && 2 * voters.iter().filter(|id| is_gone(world, id)).count() >= voters.len()

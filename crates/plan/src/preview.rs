@@ -165,7 +165,7 @@ pub fn changes(before: &Revision, after: &Revision) -> Vec<String> {
     keys(before).into_iter().zip(keys(after)).filter_map(change).collect()
 }
 
-/// As the requests so far will leave it. A new cluster has none.
+/// What the cluster survives as the requests so far will leave it. A new cluster has none.
 fn tolerance_now(world: &World) -> Option<Tolerance> {
     // With no change under way, a plan would only show the hosts that this very request retires.
     let plan = || world.cluster.requests.origin.as_ref().map(|_| Membership::plan(world)).unwrap_or_default();
@@ -185,7 +185,7 @@ fn tolerance_warnings(preview: &Preview) -> Vec<String> {
     stops_writes.into_iter().chain(unrebuilt).collect()
 }
 
-/// Of the zone's fullest volume or disk.
+/// The fullness of the zone's fullest volume or disk.
 fn fullness(zone: &str, most_bytes: Option<u64>, volume_size: u64, hosts: &[HostPreview]) -> f64 {
     let disks = hosts.iter().filter(|host| host.zone == zone).map(|host| host.fullness_after);
     disks.fold(most_bytes.unwrap_or(0) as f64 / volume_size as f64, f64::max)

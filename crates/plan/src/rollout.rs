@@ -25,7 +25,7 @@ const BATCH_LIMIT: Duration = Duration::from_secs(30);
 const FAILED_STARTS: u32 = 3;
 /// A batch runs a new config for this long before the next gets it or it is settled, so that its effect can show.
 const SOAK: Duration = Duration::from_secs(1);
-/// For a member that has ended on it since, which may be the start of a crash loop.
+/// The soak for a member that has ended on the config since, which may be the start of a crash loop.
 const SOAK_AFTER_AN_EXIT: Duration = Duration::from_secs(5);
 const RETRY_FAILED_POD: Duration = Duration::from_secs(5);
 

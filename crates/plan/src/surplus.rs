@@ -14,7 +14,7 @@ use crate::membership::{Tenancy, cost_to_move, fitness, has_clients, wanted_in};
 use crate::whole_sets::{self, Merits, Node};
 use crate::world::{Member, World, ids};
 
-/// Of `kept`, in which each zone's oldest come first. All other members leave anyway.
+/// Chooses leavers from `kept`, in which each zone's oldest come first. All other members leave anyway.
 pub fn choose<'a>(
     world: &World<'a>,
     disks: &OnceCell<Disks<'a>>,

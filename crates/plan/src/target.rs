@@ -153,7 +153,7 @@ impl Target {
         problem.filter(|_| present.members() == 0 || shortfall > present.shortfall(world, ADMISSION))
     }
 
-    /// As with room, a shrink passes if it lacks no more headroom than the cluster does anyway.
+    /// Why the target lacks headroom. As with room, a shrink passes if it lacks no more than the cluster does anyway.
     fn headroom_problem(&self, world: &World) -> Option<String> {
         let present = Target::of(world);
         if self.headroom == Headroom::None || !headroom::is_a_shrink(world, &present, self) {

@@ -56,7 +56,7 @@ pub fn shards<'w>(world: &'w World) -> impl Iterator<Item = (Vec<&'w Member<'w>>
 pub struct Node {
     pub zone: usize,
     pub host: usize,
-    /// In the choice that is to be improved.
+    /// The member leaves in the choice that is to be improved.
     pub leaves: bool,
     /// Whether it may change places with another such node of its zone.
     pub is_free: bool,
@@ -164,7 +164,7 @@ impl<'a> Choice<'a> {
         5 * MEAN_LOAD * (pairs(stayers - self.step(node)) - pairs(stayers))
     }
 
-    /// Of the cost, if the node changed sides.
+    /// How the cost would change if the node changed sides.
     fn change(&self, node: usize) -> i64 {
         self.change_of_cut(node)
             + self.bunching(node)

@@ -7,7 +7,7 @@ use ebb_protocol::recovery::SET_ASIDE;
 
 use crate::world::World;
 
-/// These come before any order to destroy them.
+/// The writes that keep the volumes of members that were passed over. They come before any order to destroy those.
 pub fn volumes_to_keep(world: &World, seen: &Observation) -> impl Iterator<Item = Write> {
     let members = seen.passed_over.iter().filter_map(|id| world.members.get(id));
     let due = members.filter(|it| it.stage == Some(Stage::Verified) && !it.volume.is_kept);

@@ -112,7 +112,7 @@ impl<'a> World<'a> {
         self.members.values()
     }
 
-    /// Those that match the spec's `hostSelector`.
+    /// The hosts that match the spec's `hostSelector`.
     pub fn selected_hosts(&self) -> impl Iterator<Item = &'a Host> + use<'a> {
         let spec = &self.cluster.spec;
         self.snapshot.hosts.values().filter(|host| spec.selects(host))
@@ -144,7 +144,7 @@ impl<'a> World<'a> {
         self.blockages().find(|it| it.kind == kind && it.members.contains(&member))
     }
 
-    /// As observed now, or else as last recorded.
+    /// The voters as observed now, or else as last recorded.
     pub fn voters(&self) -> BTreeSet<MemberId> {
         let recorded = || self.state.coordinators.iter().copied().collect();
         self.observation.map_or_else(recorded, |seen| seen.quorum.voters.clone())
@@ -179,7 +179,7 @@ impl<'a> World<'a> {
         self.cluster.spec.replace_after.0.max(least)
     }
 
-    /// It is up, or may yet come back.
+    /// Whether the member is up, or may yet come back.
     pub fn may_serve(&self, member: &Member) -> bool {
         member.down_for() <= self.replace_after(member) && !member.host.is_some_and(Host::is_gone)
     }

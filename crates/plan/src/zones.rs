@@ -64,7 +64,7 @@ pub fn flatten(counts: &ZoneCounts) -> Option<ZoneCounts> {
     (most - fewest > 1).then_some(flatter)
 }
 
-/// As `--zones` takes it: `a=3,b=3,c=2`.
+/// Writes the counts as `--zones` takes them: `a=3,b=3,c=2`.
 pub fn show(counts: &ZoneCounts) -> String {
     counts.iter().map(|(zone, count)| format!("{zone}={count}")).collect::<Vec<_>>().join(",")
 }

@@ -41,7 +41,7 @@ pub enum AdminRequest {
     Ping,
     /// A `Ping` that waits for members as much longer as a proof would. A change's end depends on its answer.
     PatientPing,
-    /// The same, but it ends once the members have answered, and confirms nothing of the shards.
+    /// Like `Ping`, but it ends once the members have answered, and confirms nothing of the shards.
     RollCall,
     /// Like [`Change::ProveAndRetire`], but those that pass can still be called back.
     Prove {
@@ -126,9 +126,9 @@ pub enum Change {
 pub struct Inspection {
     /// The highest that it has heard of.
     pub lineage: Lineage,
-    /// As its coordinator's log has them. Empty if it has no log.
+    /// The voters as the member's own coordinator log has them. Empty if it has no log.
     pub voters: BTreeSet<MemberId>,
-    /// It can't vote with that log.
+    /// The member can't vote with that log.
     pub abstains: bool,
     pub has_leader: bool,
     pub has_shards: bool,
@@ -187,7 +187,7 @@ pub enum Refusal {
     Fenced { fence: u64 },
     #[error("the exclusions changed meanwhile")]
     Conflict,
-    /// Not now; it may pass later.
+    /// The change is refused for now, and may pass later.
     #[error("{0}")]
     Waiting(String),
     #[error("{0}")]
@@ -210,11 +210,12 @@ pub struct Observation {
     pub proof_stretch: Duration,
     /// What is left of [`Change::LimitRests`].
     pub rest_limits: BTreeMap<MemberId, Duration>,
-    /// As the operator last named them. Some may have been back since.
+    /// The members that the operator last named as given up. Some may have been back since.
     pub given_up: BTreeSet<MemberId>,
     /// See [`Change::AwaitWitnesses`].
     pub awaited_witnesses: BTreeSet<MemberId>,
-    /// They were [passed over](crate::map::PassedOver), and are either still unheard or have come back with more.
+    /// The members that were [passed over](crate::map::PassedOver), and are either still unheard or have come back with
+    /// more.
     pub passed_over: BTreeSet<MemberId>,
     /// The members that have [weight](crate::lease::Weights).
     pub weighed: BTreeSet<MemberId>,
@@ -232,7 +233,7 @@ pub struct Observation {
     pub copy_bytes_per_second: u64,
     /// `None` until this leader has measured copies.
     pub in_flight: Option<InFlight>,
-    /// The mean of those that are receiving.
+    /// The mean pace of the members that are receiving copies.
     pub pace_percent: Option<u8>,
     pub read_back: ReadBackForecast,
     /// No move is under way or planned.
@@ -251,7 +252,7 @@ pub struct Observation {
     /// The members of every shard's active epoch, likewise.
     #[serde(skip)]
     pub shard_members: Vec<Vec<MemberId>>,
-    /// By the orchestrator's monotonic clock. It fills this in itself.
+    /// When the orchestrator asked, by its monotonic clock. It fills this in itself.
     #[serde(skip)]
     pub asked_at: crate::Time,
 }
@@ -301,7 +302,7 @@ pub enum Hindrance {
     Full,
     /// A slow member is kept out of the epochs.
     Sidelined,
-    /// A slow member has to stay in them.
+    /// A slow member has to stay in the epochs.
     SlowMember,
     /// A shard can't go on without a member that is up, but hung or very slow.
     Unresponsive,
@@ -309,7 +310,7 @@ pub enum Hindrance {
     Damaged,
     /// A slow member is in the epochs, and may be about to be left out of them.
     InDoubt,
-    /// As [`Self::Damaged`], but a copy is on a disk that fails its reads, and may be sound.
+    /// Like [`Self::Damaged`], but a copy is on a disk that fails its reads, and may be sound.
     Unreadable,
     /// Too few members are up to grant a [lease](crate::lease).
     Minority,
@@ -350,7 +351,7 @@ impl Quorum {
 pub enum Standing {
     Active,
     Excluded,
-    /// It never holds data or votes again, unless `ebb recover` needs its copy.
+    /// The member never holds data or votes again, unless `ebb recover` needs its copy.
     Retired,
 }
 
@@ -362,7 +363,7 @@ pub struct MemberView {
     pub up: bool,
     /// How long this leader has seen it up, or down, without a break.
     pub steady_millis: u64,
-    /// As reported by the running process.
+    /// The config that the running process reports.
     pub config: Option<MemberConfig>,
     pub bytes: u64,
     pub largest_shard: u64,
@@ -429,10 +430,10 @@ pub fn default_shard_count(members: usize) -> u32 {
 /// Why a member can't help to elect a leader of the coordinators, by its own account.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Abstention {
-    /// It has no log, or knows that its log is old or damaged.
+    /// The coordinator has no log, or knows that its log is old or damaged.
     LostLog,
-    /// It can't prove that no log is an old copy until more of these members answer.
+    /// The coordinator can't prove that no log is an old copy until more of these members answer.
     Awaits(BTreeSet<MemberId>),
-    /// It can't prove that, whoever else answers.
+    /// The coordinator can't prove that no log is an old copy, whoever else answers.
     Unprovable,
 }

@@ -94,7 +94,8 @@ pub struct Row {
 }
 
 impl Row {
-    /// With its slot. `None` for a row that means nothing to another cluster, such as a deduplication record.
+    /// Returns the row with its slot. `None` for a row that means nothing to another cluster, such as a deduplication
+    /// record.
     pub fn of(rank: u64, Effect { key, value }: Effect) -> Option<(u16, Self)> {
         let (slot, is_hidden) = (slot_of_rank(rank)?, dedup_rank(&key) == Some(rank));
         (!is_hidden || Token::from_key(&key).is_some())
@@ -129,7 +130,7 @@ impl LoggedTime {
         Self { unix_offset_millis: self.unix_offset_millis + millis.max(0), ..self }
     }
 
-    /// The same, where another clock says that the record was still the latest at this Unix time.
+    /// Corrects the time when another clock says that the record was still the latest at this Unix time.
     pub fn current_at(self, unix_millis: i64) -> Self {
         let age = unix_millis - self.unix_offset_millis - self.millis as i64;
         if self.millis > 0 && age > RECORD_LASTS_MILLIS { self.after_jump(age) } else { self }
@@ -158,7 +159,7 @@ pub struct KeptLog {
     pub base: u64,
     pub committed: u64,
     pub has_sound_files: bool,
-    /// It is the primary of an epoch that takes writes.
+    /// The member is the primary of an epoch that takes writes.
     pub leads: bool,
 }
 

@@ -25,7 +25,7 @@ pub const LEAST_LOG_BYTES: u64 = 48 << 20;
 /// A member's log grows by a segment at a time, so with less than this its next sync may hang.
 pub const LAST_DISK_BYTES: u64 = 8 << 20;
 
-/// In percent of a capacity.
+/// The limits, in percent of a capacity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Limit {
     /// A request that would pass it is refused. The gap to the next is for growth and uneven shards.
@@ -72,7 +72,7 @@ impl Purpose {
 #[serde(rename_all = "camelCase")]
 pub struct Usage {
     pub data: u64,
-    /// For copies under way.
+    /// The bytes that are reserved for copies under way.
     pub reserved: u64,
     pub largest_shard: u64,
 }
@@ -95,7 +95,7 @@ pub struct DiskSpace {
     pub id: u32,
     pub size: u64,
     pub free: u64,
-    /// Of all clusters.
+    /// The usage of all clusters.
     pub usage: Usage,
 }
 
@@ -149,7 +149,7 @@ impl DiskSpace {
         self.usage.data >= limit.of(self.capacity())
     }
 
-    /// With this much more data. At 1, writes are refused.
+    /// How full the disk would be with this much more data. At 1, writes are refused.
     pub fn fullness_with(&self, bytes: u64) -> f64 {
         match self.capacity() {
             0 => 1.0,
@@ -157,7 +157,7 @@ impl DiskSpace {
         }
     }
 
-    /// As it would be with a shard of this size on it, which needs room to be compacted.
+    /// The disk as it would be with a shard of this size on it, which needs room to be compacted.
     pub fn with_shard(mut self, bytes: u64) -> Self {
         self.usage.largest_shard = self.usage.largest_shard.max(bytes);
         self
@@ -185,7 +185,7 @@ pub struct DiskReport {
     pub held: Vec<(ClusterId, MemberId, u64)>,
     /// Why it can't be written to, unless that is only because it is full.
     pub fault: Option<String>,
-    /// It answers reads from a cache that no process can bypass, so its replicas can't be read back for a proof.
+    /// The disk answers reads from a cache that no process can bypass, so its replicas can't be read back for a proof.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub caches_reads: bool,
     /// See [`crate::launch::BROKEN_END`].
@@ -215,7 +215,7 @@ pub enum Shortage {
 pub struct Account {
     volume_size: Option<u64>,
     held: BTreeMap<ShardId, u64>,
-    /// Of `held`, so that a copy costs the same however many shards there are.
+    /// The sum of `held`, so that a copy costs the same however many shards there are.
     held_usage: Usage,
     reserved: BTreeMap<u64, (ShardId, u64)>,
 }

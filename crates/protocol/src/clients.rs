@@ -23,7 +23,7 @@ pub const REPEAT_USAGE_EVERY: Duration = Duration::from_secs(10);
 #[serde(from = "StoredClients", into = "StoredClients")]
 pub enum Clients {
     At(IpAddr),
-    /// Those addresses of the group that have no entry of their own.
+    /// The addresses of the group that have no entry of their own.
     Group(u16),
 }
 
@@ -71,7 +71,7 @@ pub struct Place {
     /// `None` for a group, or the clients of a leaving host, that were being served before they had an entry.
     /// They go on by [`rank`], and so don't move.
     pub gateway: Option<MemberId>,
-    /// It takes the gateway's clients while that is away.
+    /// The standby takes the gateway's clients while that is away.
     pub standby: Option<MemberId>,
     /// The gateway that they are to leave, until all three have this entry. It then hands them over.
     pub former: Option<MemberId>,
@@ -87,7 +87,7 @@ pub struct ClientTable {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableChanges {
     pub version: u64,
-    /// They are told from an empty table.
+    /// The changes start from an empty table, and so give all of it.
     pub is_complete: bool,
     /// `None` drops an entry.
     pub places: Vec<(Clients, Option<Place>)>,
@@ -133,7 +133,7 @@ pub enum ClientNews {
     /// These addresses have logged in, and wait for an entry. It is repeated while they do. An address that has an entry
     /// is named if it keeps asking for maps that send it elsewhere.
     Unplaced(Vec<Clients>),
-    /// Of the gateway of the member's own host. Sent at each change, and again in each session.
+    /// The usage of the gateway on the member's own host. It is sent at each change, and again in each session.
     Usage(Usage),
     /// A person has asked for the clients to be spread.
     Rebalance,
@@ -145,7 +145,7 @@ pub struct Usage {
     pub table_version: u64,
     /// All that have a connection. The rate is at least 1 if they have sent a request over one.
     pub clients: Vec<(Clients, u32)>,
-    /// Of clients that no map moves, and of the host's other clusters.
+    /// The rate of requests from clients that no map moves, and from the host's other clusters.
     pub other_rate: u32,
     /// The spec's `minMembers`.
     pub min_members: Option<u32>,

@@ -50,10 +50,10 @@ impl Choice {
 pub struct Comparisons {
     pub begun: i64,
     pub finished: i64,
-    /// In the round that is under way.
+    /// The shards that have been compared in the round that is under way.
     pub compared: BTreeSet<ShardId>,
     found: Mismatches,
-    /// Only a whole round clears one, since a split may have put the difference in another shard.
+    /// Only a whole round clears a mismatch, since a split may have put the difference in another shard.
     pub mismatches: Mismatches,
 }
 

@@ -66,9 +66,9 @@ pub enum Report {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pong {
     pub round: u64,
-    /// Those of which it has all the files.
+    /// The shards of which the member has all the files.
     pub full: BTreeSet<ShardId>,
-    /// Those that it serves as their primary, with no replica about to be reported as stalled.
+    /// The shards that it serves as their primary, with no replica about to be reported as stalled.
     pub serving: BTreeMap<ShardId, EpochNumber>,
 }
 
@@ -82,7 +82,7 @@ pub struct Registration {
     pub config: MemberConfig,
     /// Every shard that it has any data for.
     pub holdings: Vec<Holding>,
-    /// How far those have been split. The default if they never have.
+    /// How far the shards in `holdings` have been split. It is the default if they never have.
     pub sharding: Sharding,
     /// The latest [`Order::Sidelined`], from any leader.
     pub sidelined: Option<Sidelined>,
@@ -121,7 +121,7 @@ pub struct Heartbeat {
     /// The share of its full number of copies that it can take on.
     pub pace_percent: u8,
     pub read_back: ReadBackReport,
-    /// Since this boot.
+    /// The answers since this boot.
     pub answered: Answered,
     pub waits: Waits,
     /// By how many milliseconds the time of day has jumped, on most replicas of a shard that it leads.
@@ -137,7 +137,8 @@ pub struct Answered {
 }
 
 impl Answered {
-    /// So that a few requests held by a failover don't pass for a long tail.
+    /// A latency is capped at this before it is squared, so that a few requests held by a failover don't pass for a
+    /// long tail.
     const LONGEST_SQUARED_MICROS: u128 = 100_000;
 
     /// `square_micros` is the sum of each request's [`Answered::square_of`].
@@ -179,7 +180,7 @@ pub struct ReplicaSize {
     pub backlog_bytes: u64,
 }
 
-/// From the primary of the named epoch, unless stated otherwise.
+/// News of a shard. It comes from the primary of the named epoch, unless stated otherwise.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShardNews {
     /// Every replica of the proposed epoch holds the best log durably. `full` is who said so of itself.
@@ -204,7 +205,7 @@ pub enum ShardNews {
     Installed { last: Position },
     /// In place of [`HasHoles`](Self::HasHoles), while [`crate::store::Store::is_unreadable`] holds.
     Unreadable,
-    /// With the replicas that agree with no other.
+    /// The comparison has ended, and the `odd` replicas agree with no other.
     Compared { round: i64, odd: BTreeSet<MemberId> },
     /// From format 3. These two have the same rows.
     PairAgrees([MemberId; 2]),
@@ -228,7 +229,7 @@ pub enum Order {
     /// by silence; it may be repeated.
     Prove {
         nonce: u64,
-        /// Each with the exclusion after which its replicas must have been read back.
+        /// Each shard with its epoch, and the exclusion after which its replicas must have been read back.
         shards: Vec<(ShardId, EpochNumber, Exclusion)>,
     },
     /// A session starts with none.
@@ -246,7 +247,7 @@ pub enum Order {
     VolumeSize(u64),
     /// How long to remember tokens of `ONCE`. A member that has not been told forgets none.
     OnceWindow(Duration),
-    /// Only to be kept, and given back at each registration.
+    /// The member only keeps this, and gives it back at each registration.
     Sidelined(Option<Sidelined>),
     /// To a recovery's source, ahead of its decision: among these ranks, it may give up the keys that no holder can read.
     Salvage {
@@ -282,8 +283,8 @@ pub enum Order {
 pub enum Room {
     /// Its replicas give back the space of overwritten and deleted values promptly.
     Little,
-    /// They do, and its primary refuses the slots that go on growing. One of them has filled it.
+    /// As with `Little`, and the primary also refuses the slots that go on growing. One of them has filled the shard.
     Outsized,
-    /// They do, and its primary refuses all writes that may add data.
+    /// As with `Little`, and the primary also refuses all writes that may add data.
     None,
 }

@@ -9,7 +9,7 @@ use crate::{MemberId, ShardId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum CopyStage {
-    /// For its turn, for the primary's call, or to try again.
+    /// The copy waits for its turn, for the primary's call, or to try again.
     Waiting,
     /// The source's files are crossing.
     Shipping,
@@ -35,9 +35,9 @@ pub struct FilesWanted {
 /// What a receiver's disk has of an unfinished copy.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CopyProgress {
-    /// Synced, so that no fault makes them cross again.
+    /// The bytes that the receiver has synced, so that no fault makes them cross again.
     pub held_bytes: u64,
-    /// Of the files that the source last offered. 0 until this process has had an offer.
+    /// The size of the files that the source last offered. It is 0 until this process has had an offer.
     pub total_bytes: u64,
     /// Rises while anything is received or checked.
     pub work: u64,
@@ -79,7 +79,7 @@ pub struct CopyReport {
     pub held_bytes: u64,
     /// 0 if it isn't known yet.
     pub total_bytes: u64,
-    /// Since it last got any further.
+    /// The time since the copy last got any further.
     pub idle: Duration,
     /// The latest attempt that failed in that time, and how many did.
     pub failure: Option<(CopyFailure, u32)>,
@@ -90,9 +90,9 @@ pub struct CopyReport {
 pub struct InFlight {
     pub receivers: usize,
     pub bytes_left: u64,
-    /// Until the last of them ends, each at its own speed.
+    /// The time until the last copy ends, each at its own speed.
     pub longest: Duration,
-    /// Until the slowest receiver has all that nobody can take off it.
+    /// The time until the slowest receiver has all that nobody can take off it.
     pub latest_receiver: Duration,
 }
 
@@ -108,7 +108,7 @@ impl InFlight {
 /// The copies that a member receives, and sends, at once at its full pace.
 pub const STREAMS_IN: usize = 8;
 pub const STREAMS_OUT: usize = 16;
-/// Those that a receiver has at first, and near the end of a drain. They take most of what it can.
+/// The streams that a receiver has at first, and near the end of a drain. They take most of what it can.
 pub const USUAL_STREAMS: usize = 4;
 /// The share of its full number that it takes on whatever its latency.
 pub const LEAST_PACE: f64 = 0.375;
@@ -129,7 +129,7 @@ pub struct PaceOrder {
 pub struct DiskUse {
     pub reads: BulkUse,
     pub writes: BulkUse,
-    /// Of its log, meanwhile.
+    /// The syncs of the member's log in the same time.
     pub syncs: u32,
     pub longest_sync: Duration,
 }
@@ -156,7 +156,7 @@ impl BulkUse {
     }
 }
 
-/// What they may have, in bytes a second. `None` is no limit.
+/// The rates that bulk reads and writes may have, in bytes a second. `None` is no limit.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskRates {
     pub reads: Option<f64>,
@@ -171,7 +171,7 @@ pub struct Window {
 }
 
 impl Window {
-    /// For all of its streams together.
+    /// The bytes that may be on their way, for all of a member's streams together.
     pub fn bytes(self, round_trip: Duration) -> f64 {
         self.bytes_per_second * (round_trip + self.queue).as_secs_f64()
     }
@@ -191,7 +191,7 @@ impl Calm {
         self.0
     }
 
-    /// It falls more readily than it rises, so that a burst just before a drain doesn't pass for the usual.
+    /// The average falls more readily than it rises, so that a burst just before a drain doesn't pass for the usual.
     pub fn note(&mut self, latency: Duration) {
         let weight = if self.0.is_zero() {
             1.0

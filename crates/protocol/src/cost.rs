@@ -21,9 +21,9 @@ pub struct Costs {
 /// The mean cost of one request.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Cost {
-    /// To the primary alone.
+    /// The cost to the primary alone.
     pub leading: f64,
-    /// To each replica, the primary too.
+    /// The cost to each replica, the primary too.
     pub holding: f64,
 }
 
@@ -61,7 +61,7 @@ impl Costs {
         self.requests == 0
     }
 
-    /// That of a small read, if there were no requests.
+    /// The mean cost of a request, or that of a small read if there were no requests.
     pub fn mean(&self) -> Cost {
         let mean = |sum: u64| sum as f64 / self.requests as f64 / PARTS as f64;
         match self.is_empty() {

@@ -29,7 +29,7 @@ impl<K: Ord + Clone> Countdowns<K> {
 }
 
 impl Countdowns<Verifier> {
-    /// Those whose overlap is over.
+    /// The old passwords whose overlap is over.
     pub fn passwords_due<'a>(
         &mut self,
         users: impl IntoIterator<Item = &'a Users>,

@@ -73,7 +73,7 @@ enum Trailer {
         nonce: Option<u64>,
         whole: Option<Checksum>,
     },
-    /// As `After`, for the entry with which a primary succeeds itself.
+    /// Like `After`, for the entry with which a primary succeeds itself.
     Succession(Checksum),
 }
 
@@ -91,7 +91,7 @@ impl Entry {
         Self::with_dedup_records(position, effects, proof_nonce, &[])
     }
 
-    /// It has no checksum, as in earlier releases.
+    /// Makes an entry with no checksum, as earlier releases did.
     pub fn with_dedup_records(
         position: Position,
         effects: &[Effect],
@@ -143,7 +143,7 @@ impl Entry {
         Some(Self { position: read(&encoded)?.0, encoded })
     }
 
-    /// For bytes that are known to be sound. With any others, a later call may panic.
+    /// Wraps bytes that are known to be sound. With any others, a later call may panic.
     pub fn of_checked(encoded: Bytes) -> Self {
         Self { position: take(&mut &encoded[..]).expect(SOUND), encoded }
     }
@@ -196,7 +196,7 @@ impl Entry {
         Self::encode(self.position, &Vec::from_iter(effects), trailer, &Vec::from_iter(dedup_records))
     }
 
-    /// Each with whether it is a dedup record.
+    /// The entry's rows, each with whether it is a dedup record.
     fn parts(&self) -> impl Iterator<Item = (Effect, bool)> {
         let mut rest = &self.encoded[..];
         let (_, count): (Position, u32) = take(&mut rest).expect(SOUND);
@@ -233,7 +233,7 @@ impl Entry {
         }
     }
 
-    /// Of the log that ends with it.
+    /// The checksum of the log that ends with this entry.
     pub fn checksum(&self) -> Checksum {
         match self.trailer() {
             Trailer::Empty | Trailer::Nonce(_) => Checksum::default(),

@@ -11,7 +11,7 @@ use crate::log::Effect;
 
 /// In an entry, a record is a hidden row with this key. It belongs to no slot, and goes to both halves of a split.
 pub(crate) const RECORD_KEY: &[u8] = b"\0\0\xfd";
-/// In place of its rank.
+/// A clock record has this in place of a rank.
 pub const NO_RANK: u64 = u64::MAX;
 const VERSION: u8 = 1;
 
@@ -22,7 +22,7 @@ pub type Micros = i64;
 /// The one instant at which a request runs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
-    /// In the shard's time.
+    /// The milliseconds of the shard's time.
     pub millis: u64,
     /// What to add to the shard's time for Unix time.
     pub unix_offset_millis: i64,

@@ -80,7 +80,7 @@ pub enum Feature {
 }
 
 impl Feature {
-    /// The format that has them all.
+    /// The format that has all these features.
     pub const FORMAT: Format = 3;
 }
 
@@ -90,7 +90,7 @@ impl Feature {
 pub struct Features(Arc<AtomicU8>);
 
 impl Features {
-    /// Those of this process, for the edge that makes a core, and for code that only real processes run.
+    /// The features of this process, for the edge that makes a core, and for code that only real processes run.
     pub fn of_process() -> &'static Features {
         static OF_PROCESS: LazyLock<Features> = LazyLock::new(|| Features(Arc::default()));
         &OF_PROCESS
@@ -102,7 +102,7 @@ impl Features {
         features
     }
 
-    /// As in an upgrade that isn't finalized.
+    /// The features of an upgrade that isn't finalized.
     pub fn unfinalized() -> Features {
         Features::at(*build().formats.start())
     }
@@ -125,7 +125,7 @@ impl Features {
     }
 }
 
-/// As in a new installation.
+/// The default is the features of a new installation.
 impl Default for Features {
     fn default() -> Features {
         Features::at(*build().formats.end())
@@ -135,7 +135,7 @@ impl Default for Features {
 #[derive(Debug)]
 pub struct Build {
     pub version: &'static str,
-    /// Those that it can write. It also opens the files of any earlier one.
+    /// The formats that the build can write. It also opens the files of any earlier one.
     pub formats: RangeInclusive<Format>,
 }
 
@@ -146,7 +146,7 @@ pub fn build() -> &'static Build {
     DECLARED.get().unwrap_or(&THIS_RELEASE)
 }
 
-/// For the programs that tests upgrade to. Call it before anything else.
+/// Replaces the build's description, in the programs that tests upgrade to. Call it before anything else.
 pub fn declare(build: Build) {
     DECLARED.set(build).expect("a program is one build");
 }

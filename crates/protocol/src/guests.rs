@@ -24,7 +24,7 @@ pub struct GatewayToken {
     pub expires: Option<u64>,
 }
 
-/// Those of a token's users together. A member can't tell them apart, since their gateway could log in as any.
+/// The rights of all of a token's users together. A member can't tell them apart, since their gateway could log in as any.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rights {
     Read,
@@ -76,7 +76,7 @@ impl Users {
         Users { by_name, gateway_tokens: Arc::default(), ..*self }
     }
 
-    /// Whether a port needs the orchestrator's time to enforce them.
+    /// Whether a password or a token has an end, which a port needs the orchestrator's time to enforce.
     pub fn have_an_end(&self) -> bool {
         self.overlaps().next().is_some() || self.gateway_tokens.values().any(|it| it.expires.is_some())
     }

@@ -45,7 +45,7 @@ impl HashedBytes {
         &self.bytes
     }
 
-    /// For their size, and for bytes that have just been hashed or checked.
+    /// The bytes without a check. Use it only for their size, or if they have just been hashed or checked.
     pub fn unchecked(&self) -> &Bytes {
         &self.bytes
     }

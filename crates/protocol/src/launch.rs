@@ -32,8 +32,8 @@ pub const BOOTED_AT: &str = "booted-at";
 /// A member that can't run with its configuration exits with this code.
 pub const BAD_CONFIG_EXIT_CODE: i32 = 78;
 
-/// For threads that work for many members, where the system allows it. On a busy host they would otherwise get no
-/// more time than any one member.
+/// The priority of threads that work for many members, where the system allows it. On a busy host they would otherwise
+/// get no more time than any one member.
 pub const CONTROL_NICENESS: i32 = -15;
 
 /// Read by `ebb internal member FILE`. The process's standard input is its listening socket, and its
@@ -100,7 +100,7 @@ impl Directory {
 #[serde(rename_all = "camelCase")]
 pub struct MemberConfig {
     pub log_level: LogLevel,
-    /// In bytes.
+    /// The cache's size in bytes.
     pub cache_size: u64,
 }
 

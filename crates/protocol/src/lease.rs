@@ -15,7 +15,7 @@ use crate::{EpochNumber, MemberId, ShardId};
 
 /// How long a lease lasts, from when it was asked for.
 pub const LEASE: Duration = Duration::from_secs(20);
-/// By then a lease has ended even on a clock that is an eighth slower.
+/// After this long a lease has ended, even on a clock that is an eighth slower.
 pub const LEASE_ENDS_WITHIN: Duration = Duration::from_secs(23);
 
 const ZONE_WEIGHT: u64 = 1 << 40;
@@ -40,8 +40,8 @@ impl Weights {
         Self { half: zones.len() as u64 * ZONE_WEIGHT / 2, digest: xxhash_rust::xxh3::xxh3_64(&ids), shares }
     }
 
-    /// Of members with their zones, and whether they are leaving. A leaver counts only in a zone where nobody stays, since
-    /// that zone may be what keeps most of the cluster up.
+    /// Weighs members, given their zones and whether they are leaving. A leaver counts only in a zone where nobody
+    /// stays, since that zone may be what keeps most of the cluster up.
     pub fn with_leavers<Zone: Ord + Copy>(members: impl IntoIterator<Item = (MemberId, Zone, bool)>) -> Self {
         let members = Vec::from_iter(members);
         let kept =

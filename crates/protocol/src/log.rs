@@ -14,8 +14,8 @@ pub struct Position {
     pub index: u64,
 }
 
-/// Of a log, from its first entry up to one of them. It tells apart what two copies of a primary's running machine write
-/// at one position. The default is that of an entry from before there were any, or that can't be read.
+/// The checksum of a log, from its first entry up to one of them. It tells apart what two copies of a primary's running
+/// machine write at one position. The default is that of an entry from before there were any, or that can't be read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checksum(#[serde(with = "postcard::fixint::le")] pub(crate) u64);
 

@@ -182,12 +182,12 @@ pub struct Peer {
     pub id: MemberId,
     /// One port serves clients and peers. `None` until the member first registers.
     pub address: Option<SocketAddr>,
-    /// Only for a peer that one of the recipient's records has mentioned.
+    /// This is given only for a peer that one of the recipient's records has mentioned.
     pub boot: Option<BootId>,
     pub up: bool,
     /// Excluded or retired. A leaver keeps its files until its volume goes.
     pub leaving: bool,
-    /// It is down, and a person has said that it is gone for good, so no shard waits for its word.
+    /// The peer is down, and a person has said that it is gone for good, so no shard waits for its word.
     pub given_up: bool,
     /// The leader's number for its zone, if it may have [weight](crate::lease::Weights).
     pub weighs_in: Option<u32>,
@@ -217,9 +217,9 @@ pub struct MapUpdate {
     /// Records that name this member or list it as former, and those it may still hold data for
     /// (registered holdings, or named earlier in the session), until one is sent settled.
     pub shards: Vec<ShardRecord>,
-    /// For those of them that have a proposal, the latest entry that the coordinators know to be committed.
+    /// The latest entry that the coordinators know to be committed, for each record in `shards` that has a proposal.
     pub commits: Vec<(ShardId, EntryId)>,
-    /// For all of those records. They replace the earlier ones.
+    /// The caveats for all records in `shards`. They replace the earlier ones.
     pub caveats: Vec<(ShardId, Caveat)>,
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberMetrics {
     pub requests: Requests,
-    /// From a change that waits for the disk until the log has synced it.
+    /// The times from a change that waits for the disk until the log has synced it.
     pub syncs: Histogram,
     pub copies: Copies,
     pub backlog_bytes: u64,
@@ -34,7 +34,7 @@ pub struct GatewayMetrics {
     pub over_budget: u64,
     /// Commands and transactions on keys.
     pub requests: u64,
-    /// Copies of them that went to a member on another host.
+    /// The copies of those requests that went to a member on another host.
     pub sent_away: u64,
     pub moved: u64,
     pub cluster_down: u64,
@@ -48,11 +48,11 @@ pub struct GatewayMetrics {
 pub struct RequestTimes {
     /// Behind its client's earlier requests, or held for a busy member.
     pub at_gateway: Duration,
-    /// Until it was last sent: without a primary or a link, or in copies that were sent back.
+    /// The time until the request was last sent: without a primary or a link, or in copies that were sent back.
     pub retrying: Duration,
-    /// In the member, for the disk or behind other requests.
+    /// The time that it waited in the member, for the disk or behind other requests.
     pub queued: Duration,
-    /// On the network, and waiting for the replicas and their syncs.
+    /// The time on the network, and waiting for the replicas and their syncs.
     pub replicating: Duration,
 }
 
@@ -72,7 +72,7 @@ pub struct Requests {
     pub cluster_down: u64,
     pub uncertain: u64,
     pub no_room: u64,
-    /// On clients' sockets, whatever the command.
+    /// The bytes on clients' sockets, whatever the command.
     pub received_bytes: u64,
     pub sent_bytes: u64,
 }

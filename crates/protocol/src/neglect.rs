@@ -53,7 +53,7 @@ impl Neglect {
     }
 }
 
-/// In session. One that is only late for a ping has lost no copy.
+/// Whether the member is in session. One that is only late for a ping has lost no copy.
 fn is_up(seen: &Observation, member: MemberId) -> bool {
     seen.members.iter().any(|view| view.spec.id == member && view.config.is_some())
 }
@@ -91,7 +91,7 @@ fn explains(blockage: &Blockage, seen: &Observation, record: &ShardRecord) -> bo
     }
 }
 
-/// Beyond doubt: it is sound, in a zone that the shard lacks, and would be under half full.
+/// Whether the member could surely take a copy: it is sound, in a zone that the shard lacks, and would be under half full.
 fn could_take(view: &MemberView, seen: &Observation, record: &ShardRecord) -> bool {
     let replicas = || record.active.iter().flat_map(|active| &active.epoch.replicas);
     let holds = |other: &&MemberView| replicas().any(|it| it.full && it.member == other.spec.id);

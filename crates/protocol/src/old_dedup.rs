@@ -17,7 +17,7 @@ static TAGS: LazyLock<Vec<[u8; 2]>> = LazyLock::new(|| {
     tags
 });
 
-/// Between braces, it puts a key in this slot.
+/// A hash tag that puts a key in this slot.
 pub fn tag_of(slot: u16) -> &'static [u8] {
     &TAGS[usize::from(slot)]
 }

@@ -37,16 +37,17 @@ pub trait Keys {
     }
     /// `None` deletes.
     fn put(&mut self, key: Bytes, value: Option<Value>);
-    /// These two do the same without the header.
+    /// `get` and `set` leave out the value's header.
     fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         Ok(self.value(key)?.map(|value| value.bytes))
     }
     fn set(&mut self, key: Bytes, value: Option<Bytes>) {
         self.put(key, value.map(Into::into));
     }
-    /// It stands still while an operation runs. It fails while the replicas' clocks can't be read.
+    /// The shard's time, which stands still while an operation runs. The call fails while the replicas' clocks can't be
+    /// read.
     fn now(&mut self) -> Result<Now, ReadError>;
-    /// The same, for a key whose time to live counts from it.
+    /// Like [`Self::now`], for a key whose time to live counts from it.
     fn start_of_life(&mut self) -> Result<Now, ReadError> {
         self.now()
     }
@@ -56,7 +57,7 @@ pub trait Keys {
     }
     /// Counts what the operation has made or worked through, beyond its own size and the values that it has read.
     fn note_made(&mut self, _bytes: usize) {}
-    /// For a deadline inside a value, with the promises that hold for a key's.
+    /// Whether a deadline inside a value has passed, with the promises that hold for a key's.
     fn has_passed(&mut self, deadline: Deadline) -> Result<bool, ReadError> {
         Ok(deadline.get() < self.now()?.millis)
     }
@@ -72,7 +73,7 @@ pub trait Keys {
     fn scan(&mut self, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError>;
 }
 
-/// The same, with the dedup records of the requests that have run.
+/// A shard's keys, with the deduplication records of the requests that have run.
 pub trait DedupRecords: Keys {
     fn recall(&mut self, stamp: &Stamp) -> Result<Recall, ReadError>;
     /// Records a numbered request that is [`Recall::Due`], atomically with its writes. Nothing may fail after this.
@@ -92,13 +93,13 @@ pub trait DedupRecords: Keys {
 /// What a shard knows of a stamped request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Recall {
-    /// It may run now.
+    /// The request may run now.
     Due,
     Ran(DedupRecord),
     /// The request that it must follow has not run.
     Early,
-    /// It must not run, and there is no reply to give. Either a later request has run, so that its gateway no longer
-    /// waits for it, or the gateway was silent for so long that the reply was dropped.
+    /// The request must not run, and there is no reply to give. Either a later request has run, so that its gateway no
+    /// longer waits for it, or the gateway was silent for so long that the reply was dropped.
     Unknown,
     /// The slot has forgotten the session for good, or a guest's generation is too high. It would take the one after this.
     Forgotten {
@@ -169,7 +170,7 @@ pub enum Outcome<Reply> {
     TryAgain(&'static str),
     ClusterDown(&'static str),
     Uncertain,
-    /// It may add data, and a replica of its shard is full.
+    /// The request may add data, and a replica of its shard is full.
     NoRoom,
 }
 
@@ -187,7 +188,7 @@ pub struct Session {
 pub struct Stamp {
     pub slot: u16,
     pub session: Session,
-    /// It may run only once the request with this number has. 0 for none.
+    /// The request may run only once the one with this number has. 0 for none.
     pub after: u64,
     /// `None` for a read that leaves no dedup record.
     pub turn: Option<Turn>,
@@ -212,7 +213,8 @@ pub struct Turn {
     pub highest_generation: Option<std::num::NonZero<u64>>,
 }
 
-/// Of one copy of a request, in the count that its member keeps of what it hears and says. That starts at 1.
+/// The serials of one copy of a request, in the count that its member keeps of what it hears and says. That count
+/// starts at 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Serials {
     /// An earlier copy had arrived by then. With 0, the member puts in this copy's arrival.
@@ -221,7 +223,7 @@ pub struct Serials {
     pub wanted: u64,
 }
 
-/// Of one copy of a request, on the clock of the member that it goes to. By default it is over.
+/// The lifetime of one copy of a request, on the clock of the member that it goes to. By default it is over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lifetime {
     /// The clock had come this far when the copy was sent, unless it has stood still.

@@ -14,11 +14,11 @@ pub struct Exclusion(pub u64);
 /// What proofs will ask of one member.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadBackOrder {
-    /// Of all the leavers that held any of these shards. A leaver is told its own, and no shard.
+    /// The exclusions of all the leavers that held any of these shards. A leaver is told its own, and no shard.
     pub exclusions: BTreeSet<Exclusion>,
-    /// Each with the latest of its own leavers'. Some may be yet to arrive.
+    /// Each shard to read, with the latest of its own leavers' exclusions. Some shards may be yet to arrive.
     pub shards: BTreeMap<ShardId, Exclusion>,
-    /// Not while the removal is paused, or may need the room that they would free.
+    /// Compactions are put off, but not while the removal is paused or may need the room that they would free.
     #[serde(rename = "defers_merges")]
     pub defers_compactions: bool,
 }
@@ -26,25 +26,26 @@ pub struct ReadBackOrder {
 /// A member's account of its reading.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadBackReport {
-    /// Of the tables that it has, what its order still wants read.
+    /// The bytes of the member's tables that its order still wants read.
     pub table_bytes: u64,
     /// About what a proof would still read of its log.
     pub log_bytes: u64,
-    /// Without pauses, as the scrub or the reading last found it. 0 until they have read enough to tell.
+    /// The speed of reading without pauses, as the scrub or the reading last found it. It is 0 until they have read
+    /// enough to tell.
     pub bytes_per_second: u64,
 }
 
 /// The reading that a removal still needs, with the times of the members that need longest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadBackForecast {
-    /// Of tables, including those that are yet to be copied.
+    /// The bytes of tables to read, including those that are yet to be copied.
     pub bytes: u64,
     pub tables: Duration,
     pub logs: Duration,
 }
 
 impl ReadBackForecast {
-    /// Until the proof can pass. Tables are read beside the copies, and logs after them.
+    /// The seconds until the proof can pass. Tables are read beside the copies, and logs after them.
     pub fn seconds_with(self, copy_seconds: f64) -> f64 {
         copy_seconds.max(self.tables.as_secs_f64()) + self.logs.as_secs_f64()
     }

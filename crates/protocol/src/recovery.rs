@@ -58,7 +58,7 @@ pub struct Survey {
 pub struct Held {
     pub log: LogShape,
     pub committed: u64,
-    /// It has the files, and not only a log.
+    /// The member has the files, and not only a log.
     pub full: bool,
     /// Some of the files can't be read.
     pub has_holes: bool,
@@ -124,11 +124,12 @@ pub struct Impasse {
     pub record: ShardRecord,
     /// Members appear as `{member:ID}`.
     pub reason: String,
-    /// It serves, and needs a person only if some keys can be read nowhere.
+    /// The shard serves, and needs a person only if some keys can be read nowhere.
     pub is_only_damaged: bool,
     /// Two recoveries have each given it a history.
     pub has_rival: bool,
-    /// Those of [`Impasses::members`] that ever held it. `None` once the quorum has been restarted by force.
+    /// The members among [`Impasses::members`] that ever held the shard. `None` once the quorum has been restarted by
+    /// force.
     pub once_held: Option<BTreeSet<MemberId>>,
 }
 
@@ -147,7 +148,7 @@ pub struct Ruling {
     pub shard: ShardId,
     pub active: Option<EpochNumber>,
     pub decision: Decision,
-    /// Those whose logs carry the source on to the position.
+    /// The members whose logs carry the source on to the position.
     pub via: Vec<MemberId>,
     /// Where the source may give up the keys that no holder can read.
     pub lost: Ranks,

@@ -34,7 +34,7 @@ pub fn usual_size(members: usize) -> usize {
     (members * 3).div_ceil(5)
 }
 
-/// Those that would stay in a shrink to `size`, or else in the usual one.
+/// The members that would stay in a shrink to `size`, or else in the usual one.
 pub fn usual_stayers<'a>(
     members: impl IntoIterator<Item = &'a MemberSpec>,
     size: Option<usize>,

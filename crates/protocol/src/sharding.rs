@@ -23,7 +23,7 @@ pub struct Sharding {
 }
 
 impl Sharding {
-    /// Before any split.
+    /// The sharding of a cluster before any split.
     pub fn even(count: usize) -> Self {
         let count = count.min(SLOTS) as u32;
         Self { first: count, count }

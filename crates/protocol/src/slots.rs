@@ -22,7 +22,7 @@ pub fn hash_tag(key: &[u8]) -> Option<&[u8]> {
     (!tag.is_empty()).then_some(tag)
 }
 
-/// Among shards that have never split, as is [`slots_of`].
+/// The slot's shard, among shards that have never split. [`slots_of`] assumes the same.
 pub fn shard_of(slot: u16, shard_count: usize) -> ShardId {
     ShardId((usize::from(slot) * shard_count / SLOTS) as u16)
 }

@@ -38,11 +38,11 @@ pub enum ReadError {
 pub type PendingRead = Arc<dyn BackgroundRead>;
 
 pub trait BackgroundRead: Send + Sync {
-    /// Those whose callers have waited longest go first.
+    /// Starts the read. The reads whose callers have waited longest go first.
     fn start(self: Arc<Self>, waiting_since: Time);
     /// Its caller holds other results, which it can't use without this one.
     fn hurry(&self) {}
-    /// Of the values in its result.
+    /// The bytes of the values in its result.
     fn held_bytes(&self) -> usize {
         0
     }
@@ -67,7 +67,7 @@ pub struct ReplicaUsage {
     /// The tree, in files and memory: about what a copy of it would send.
     pub bytes: u64,
     pub backlog_bytes: u64,
-    /// An estimate, as is the number of them that have deadlines.
+    /// The number of keys is an estimate, as is the number of them that have deadlines.
     pub keys: u64,
     pub expiring_keys: u64,
 }
@@ -75,7 +75,7 @@ pub struct ReplicaUsage {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct KeyPage {
     pub keys: Vec<Bytes>,
-    /// Those that aren't the default one, after their places in `keys`. Their deadlines may have passed.
+    /// The headers that aren't the default one, each with its key's place in `keys`. Their deadlines may have passed.
     pub headers: Vec<(usize, Header)>,
     /// The rank to go on from, or `None` at the end of the shard.
     pub next_rank: Option<u64>,
@@ -173,7 +173,7 @@ pub struct Layer {
 /// How far [`Store::salvage`] has got.
 pub enum SalvageProgress<Copy> {
     Writing,
-    /// It waits for [`Store::fill_hole`].
+    /// The salvage waits for [`Store::fill_hole`].
     Needs(Place),
     Ready(Copy),
     /// The disk has no room for it, or fails.
@@ -246,19 +246,19 @@ pub trait Store {
 
     /// Committed values of a full replica.
     fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, ReadError>;
-    /// The same without the header.
+    /// Like [`Self::value`], without the header.
     fn get(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError> {
         Ok(self.value(shard, key)?.map(|value| value.bytes))
     }
-    /// The same without the bytes, which a pending read so needn't hold.
+    /// Like [`Self::value`], without the bytes, which a pending read so needn't hold.
     fn metadata(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Metadata>, ReadError> {
         Ok(self.value(shard, key)?.as_ref().map(Value::metadata))
     }
-    /// The same with only some of the bytes.
+    /// Like [`Self::value`], with only some of the bytes.
     fn part(&mut self, shard: ShardId, key: &[u8], span: Span) -> Result<Option<Part>, ReadError> {
         Ok(self.value(shard, key)?.map(|value| value.part(span)))
     }
-    /// The same for a row of dedup records, which no key can name, and which scans and counts of keys leave out.
+    /// Reads a row of dedup records, which no key can name, and which scans and counts of keys leave out.
     fn dedup_record(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Bytes>, ReadError>;
     /// About `limit` live keys at or after a [`crate::slots::rank_of`], never splitting one rank.
     fn scan(&mut self, shard: ShardId, from_rank: u64, limit: usize) -> Result<KeyPage, ReadError>;
@@ -343,7 +343,7 @@ pub trait Store {
     fn disk_id(&self) -> DiskId;
     /// The entries that such a start found past the damage. They outlive the process, and follow no split.
     fn fragments(&self) -> &Fragments;
-    /// A restart may bring them back.
+    /// Drops the shard's fragments. A restart may bring them back.
     fn forget_fragments(&mut self, shard: ShardId);
 
     /// The sync that covers every change so far. It equals `synced` if there is nothing to wait for.

@@ -11,7 +11,8 @@ use crate::metrics::{Histogram, RequestTimes};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
-    /// Since the process started, by the command's name. A transaction is an `exec`. Refusals for overload are left out.
+    /// The requests' times since the process started, by the command's name. A transaction is an `exec`. Refusals for
+    /// overload are left out.
     pub commands: BTreeMap<String, Histogram>,
     /// Now.
     pub overloaded_by_reads: BTreeSet<MemberId>,
@@ -19,7 +20,7 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    /// Of all commands together.
+    /// The times of all commands together.
     pub fn times(&self) -> Histogram {
         let mut all = Histogram::default();
         self.commands.values().for_each(|times| all.add_growth(&Histogram::default(), times));
@@ -54,7 +55,7 @@ pub struct Findings {
     pub traffic: Traffic,
     /// Recent requests by their group's name, which for a member or a shard is its number.
     pub top: BTreeMap<String, u64>,
-    /// Since the first of those.
+    /// The time since the first of the requests in `top`.
     pub top_span: Duration,
     /// The requests of the groups that were too small to be listed.
     #[serde(default)]
@@ -72,7 +73,7 @@ pub struct ClientInfo {
     pub address: SocketAddr,
     pub gateway: SocketAddr,
     pub user: String,
-    /// It logged in with one that has been rotated away.
+    /// The client logged in with a password that has been rotated away.
     pub old_password: bool,
     pub name: Option<String>,
     pub library: Option<String>,
@@ -88,7 +89,7 @@ pub struct ClientInfo {
     pub placement: Option<Placement>,
 }
 
-/// Of a client's address.
+/// Where a client's address is placed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Placement {
@@ -97,7 +98,7 @@ pub struct Placement {
     pub standby: Option<SocketAddr>,
     /// The main port of the gateway that has the connection, if it has lately sent requests there.
     pub served_at: Option<SocketAddr>,
-    /// At that gateway.
+    /// The address's rate at that gateway.
     pub requests_per_second: u32,
 }
 
@@ -129,7 +130,7 @@ impl Findings {
         self.slowlog.extend(other.slowlog);
     }
 
-    /// Of all groups, listed or not.
+    /// The count of all groups, listed or not.
     pub fn top_total(&self) -> u64 {
         self.top.values().sum::<u64>() + self.top_rest
     }

@@ -41,7 +41,7 @@ pub struct Users {
     #[serde(default)]
     pub draft: u64,
     pub by_name: Arc<BTreeMap<String, User>>,
-    /// As the spec says.
+    /// Whether the spec requires TLS.
     #[serde(default)]
     pub need_tls: bool,
     /// The valid ones, by name. They are here so that members learn of a revocation as they do of a removal.
@@ -82,7 +82,7 @@ impl Users {
         self
     }
 
-    /// Takes the others only if they are later.
+    /// Takes the other list only if it is later.
     pub fn advance_to(&mut self, others: &Users) {
         if others.rank() > self.rank() {
             self.clone_from(others);

@@ -20,7 +20,7 @@ pub enum ValueType {
 impl ValueType {
     pub const ALL: [Self; 5] = [Self::String, Self::Hash, Self::Set, Self::SortedSet, Self::List];
 
-    /// As `TYPE` gives it.
+    /// The type's name, as `TYPE` gives it.
     pub fn name(self) -> &'static str {
         match self {
             Self::String => "string",
@@ -69,7 +69,7 @@ pub struct Span {
 
 #[derive(Clone, Debug)]
 pub struct Part {
-    /// Of the whole value.
+    /// The metadata of the whole value.
     pub metadata: Metadata,
     pub bytes: Bytes,
 }
@@ -80,7 +80,7 @@ impl Value {
         Self { header: Header { deadline, ..Header::default() }, bytes }
     }
 
-    /// At this millisecond of its shard's time.
+    /// Whether the value has expired at this millisecond of its shard's time.
     pub fn has_expired(&self, millis: u64) -> bool {
         self.header.deadline.is_some_and(|deadline| deadline.get() < millis)
     }

@@ -14,11 +14,11 @@ pub const RETRANSMISSION: Duration = Duration::from_millis(200);
 /// What one member waited for since its last heartbeat.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waits {
-    /// From asking for a sync of its log until that is done.
+    /// The times from asking for a sync of the member's log until that is done.
     pub disk: Samples,
     /// How long the present sync has taken so far.
     pub syncing_for: Duration,
-    /// As a primary: from sending to a replica or learner until that has acknowledged, or else a ping's round trip.
+    /// A primary's times from sending to a replica or learner until that has acknowledged, or else a ping's round trip.
     pub followers: BTreeMap<MemberId, Samples>,
     pub load: Load,
 }
@@ -114,7 +114,7 @@ impl fmt::Display for Slowness {
 pub struct Sidelined {
     pub slowness: Slowness,
     pub is_emptied: bool,
-    /// It rests on one long wait, and lapses with the leader or the session.
+    /// The verdict rests on one long wait, and lapses with the leader or the session.
     pub is_provisional: bool,
     /// How often its replicas have been moved away.
     pub times_emptied: u32,

@@ -26,7 +26,7 @@ const REBUILDS_AT_ONCE: usize = 8;
 pub(crate) struct Rebuilds {
     /// When each last used its turn. A candidate may be dropped at any moment, so turns lapse.
     turns: BTreeMap<ShardId, Time>,
-    /// When any last got further.
+    /// When any rebuild last got further.
     advanced: Time,
 }
 
@@ -51,7 +51,7 @@ pub(crate) struct Candidate {
     pub testimonies: BTreeMap<MemberId, Testimony>,
     /// Old replicas that only another new replica can reach, each with that one.
     relays: BTreeMap<MemberId, MemberId>,
-    /// Those that have another entry than this member at some position. See [`crate::checksum`].
+    /// The members that have another entry than this one at some position. See [`crate::checksum`].
     differing: BTreeSet<MemberId>,
     /// This member has another entry than the one that the map knows to be committed.
     lacks_recorded_commit: bool,
@@ -67,7 +67,7 @@ pub(crate) struct Candidate {
     fetched: u64,
     /// Since when that answer has been awaited, until it is given up for lost.
     fetching: Option<Time>,
-    /// It may lack more than the last primary had under way.
+    /// This member may lack more than the last primary had under way.
     is_rebuilding: bool,
     pause: Option<Pause>,
     /// When it started, or its rebuild last got further.
@@ -213,7 +213,8 @@ impl Candidate {
         old.flat_map(|old| old.epoch.replicas.iter().filter(|it| it.member != old.epoch.primary))
     }
 
-    /// Of those that have answered. Whichever copy of the old primary got a write acknowledged, this log has it.
+    /// The old follower with the best log, of those that have answered. Whichever copy of the old primary got a write
+    /// acknowledged, this log has it.
     fn best_old_follower(&self) -> Option<MemberId> {
         let rank = |it: &Replica| {
             let witness = self.witness(it.member)?;
@@ -293,7 +294,7 @@ impl Candidate {
         }
     }
 
-    /// That a rebuild is getting further, or why the epoch can't be opened, once that is clear.
+    /// Reports that a rebuild is getting further, or why the epoch can't be opened, once that is clear.
     pub fn trouble<S: Store, R>(&self, local: &Local<S, R>) -> Option<ShardNews> {
         if !local.is_full(self.term.shard) || self.is_unfit {
             return Some(ShardNews::Stuck(Obstacle::PrimaryUnfit));

@@ -11,14 +11,14 @@ use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 
 /// With more shards than this, a batch saves only the entries that have risen lately.
 const SAVED_WHOLE_UP_TO: usize = 256;
-/// Until they are one in this many.
+/// All are saved again once the recent entries are one in this many.
 const RECENT_ONE_IN: usize = 16;
 
 /// What the process is to save. The higher of the two entries counts.
 #[derive(Debug, PartialEq)]
 pub enum Unsaved<'a> {
     All(&'a BTreeMap<ShardId, Position>),
-    /// Those that have risen since all were saved.
+    /// The entries that have risen since all were saved.
     Recent(&'a BTreeMap<ShardId, Position>),
 }
 

@@ -47,7 +47,7 @@ impl Comparison {
         }
     }
 
-    /// Of one that is over: its round, if it was of a pair that differs.
+    /// Returns the round of a finished comparison, if it compared a pair that differs.
     pub fn needs_all_replicas(&self) -> Option<i64> {
         let digests = Vec::from_iter(self.digests.values());
         let differ = matches!(digests[..], [Digest::Done(one), Digest::Done(other)] if one != other);

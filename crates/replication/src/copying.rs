@@ -46,7 +46,7 @@ pub struct CopyRequest {
     pub min_index: u64,
     pub purpose: Purpose,
     pub is_paced: bool,
-    /// Those of the active epoch.
+    /// The replicas of the active epoch.
     pub replicas: [Option<MemberId>; COPIES],
 }
 
@@ -325,7 +325,7 @@ impl Copying {
         self.history.passes = 0;
     }
 
-    /// Only the primary can tell that it is ready.
+    /// How far the copy has come. Only the primary can tell that it is ready.
     fn stage<S: Store, R>(&self, local: &Local<S, R>) -> CopyStage {
         let state = local.store.state(self.shard);
         let has_files = !state.log_only && state.log.last() != Position::default();

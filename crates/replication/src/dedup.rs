@@ -97,7 +97,8 @@ impl<'a> Budget<'a> {
         self.rows > 0 && (self.has_time)()
     }
 
-    /// For a page that nothing waits for. Such pages leave half of a sweep for the rest. Returns whether it allows this one.
+    /// Pays for a page that nothing waits for. Such pages leave half of a sweep for the rest. Returns whether it allows
+    /// this one.
     pub fn spend_spare(&mut self, page_bytes: usize) -> bool {
         self.rows > SWEPT_ROWS / 2 && self.spend(page_bytes.div_ceil(BYTES_PER_READ).max(1))
     }
@@ -116,7 +117,7 @@ struct Stored<'a, S> {
     inherited: &'a Uncommitted,
     shard: ShardId,
     slot: u16,
-    /// They are read for a request of which no other copy can have run.
+    /// The rows are read for a request of which no other copy can have run.
     may_give_up: bool,
     /// That request has met a lasting hole.
     has_given_up: bool,
@@ -130,11 +131,11 @@ struct List {
 }
 
 struct Seat {
-    /// With the highest generation that has run here. Until the cells are read, it may lack a renewal.
+    /// The seat's session, with the highest generation that has run here. Until the cells are read, it may lack a renewal.
     session: Session,
     is_bulky: bool,
     heard: Time,
-    /// By rising number. `None` until they are needed.
+    /// The seat's cells, by rising number. `None` until they are needed.
     cells: Option<VecDeque<Cell>>,
 }
 
@@ -454,7 +455,7 @@ impl<S: Store> Stored<'_, S> {
         Ok(list)
     }
 
-    /// It may be that of an earlier session in the seat.
+    /// Reads the seat's renewal, which may be that of an earlier session in the seat.
     fn renewal(&mut self, seat: usize) -> Result<Option<Session>, ReadError> {
         if seat < PAGE_SEATS {
             return Ok(None);

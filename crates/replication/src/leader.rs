@@ -581,7 +581,7 @@ impl Leader {
         self.others.iter().filter(|other| other.part == Part::Replica)
     }
 
-    /// Those whom a commit or a confirming round waits for.
+    /// The members that a commit or a confirming round waits for.
     fn voices(&self) -> impl Iterator<Item = &Progress> {
         self.others.iter().filter(|other| {
             !other.is_learner() && (Guard::EscortsTakePart.holds() || other.part != Part::Escort)

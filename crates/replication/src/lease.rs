@@ -23,11 +23,13 @@ const RENEW_AT_AGE: Duration = Duration::from_secs(5);
 /// An older lease is renewed before it is passed on, so that a chain of members doesn't add up their ages.
 const SHARE_UP_TO_AGE: Duration = Duration::from_millis(2500);
 const RESEND: Duration = Duration::from_millis(500);
-/// Until a new process first hears from its source. Clients wait for that, and addresses are changing.
+/// The gap between resends until a new process first hears from its source. Clients wait for that, and addresses are
+/// changing.
 const FIRST_RESEND: Duration = Duration::from_millis(40);
 /// How long the usual way is tried alone, and how much longer until a member that hears nobody polls.
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// The same if the source answers, but has no lease yet. After a restart of every pod, more polls would only slow it.
+/// How long to wait before a poll if the source answers, but has no lease yet. After a restart of every pod, more polls
+/// would only slow it.
 const PATIENCE_WITH_A_POLL: Duration = Duration::from_secs(8);
 /// How long a member serves before its warning has reached most. With the age of the last record, a slow commit and
 /// [`ebb_protocol::control::COMMITS_LAG_AFTER`], this makes 5 s.
@@ -41,9 +43,9 @@ const FIRST_POLLERS: usize = 8;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum LeaseMessage {
     Ask {
-        /// On the asker's clock.
+        /// When the question was sent, on the asker's clock.
         at: Time,
-        /// It wants the receiver's own lease, and waits for a fresh one. Otherwise any answer will do.
+        /// The asker wants the receiver's own lease, and waits for a fresh one. Otherwise any answer will do.
         wants_fresh: bool,
         /// Commits go unrecorded, the asker's or those of a member that has asked it.
         warns: bool,
@@ -51,9 +53,9 @@ pub(crate) enum LeaseMessage {
     Grant {
         boot: BootId,
         at: Time,
-        /// Of the grantor's own lease.
+        /// What is left of the grantor's own lease.
         left: Duration,
-        /// Of the last warning that it knows to have reached most.
+        /// The age of the last warning that the grantor knows to have reached most members.
         warning_age: Option<Duration>,
         revoked: Revoked,
     },
@@ -87,7 +89,7 @@ pub(crate) struct Lease {
     /// Whom it asks first. If that is itself, it polls.
     source: MemberId,
     renewal: Option<Renewal>,
-    /// Those that wait for this lease to be renewed.
+    /// The members that wait for this lease to be renewed.
     waiting: BTreeMap<MemberId, (BootId, Time)>,
     pub outbox: Vec<(MemberId, LeaseMessage)>,
 }
@@ -137,7 +139,7 @@ impl Lease {
         self.until + age <= now + LEASE
     }
 
-    /// After each update of the map, with the weights if they may have changed.
+    /// Call this after each update of the map, with the weights if they may have changed.
     pub fn follow_map(&mut self, now: Time, weights: Option<Weights>, gatherer: Option<MemberId>) {
         if let Some(weights) = weights {
             self.weights = weights;
@@ -191,7 +193,7 @@ impl Lease {
         self.count_poll(now);
     }
 
-    /// Each with whether it is to answer with a fresh lease of its own.
+    /// The members to ask now, each with whether it is to answer with a fresh lease of its own.
     fn whom_to_ask(&self, now: Time) -> BTreeMap<MemberId, bool> {
         let Some(Renewal { widens_at, grantors, warns, .. }) = &self.renewal else { return BTreeMap::new() };
         let source = Some(self.source).filter(|source| *source != self.me);

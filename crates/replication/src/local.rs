@@ -220,7 +220,7 @@ impl<S: Store, Reply> Local<S, Reply> {
             .find(|end| self.store.entries(shard, end.index + 1, 1).is_ok_and(|next| next[0].is_succession()))
     }
 
-    /// At an index that the log has.
+    /// The log's checksum at an index that it has.
     pub fn checksum(&mut self, shard: ShardId, index: u64) -> Checksum {
         let kept = self.store.kept_checksum(shard, index);
         if kept.is_known() {
@@ -293,7 +293,7 @@ impl<S: Store, Reply> Local<S, Reply> {
         self.adopt_above(0, term, EntryId { position: previous, checksum }, entries)
     }
 
-    /// The same, and it replaces nothing up to the index `kept` either.
+    /// Like [`Self::adopt`], but it also replaces nothing up to the index `kept`.
     pub fn adopt_above(&mut self, kept: u64, term: Term, previous: EntryId, entries: &[Entry]) -> bool {
         let shard = term.shard;
         if !self.has_entry(shard, previous) {

@@ -68,7 +68,7 @@ impl Mending {
 pub(crate) struct Asking {
     /// The last request for rows.
     last: Option<(Place, Time)>,
-    /// Of the members that the record doesn't name.
+    /// Whose turn it is, among the members that the record doesn't name.
     turn: usize,
     /// The members that have answered with rows.
     pub givers: BTreeSet<MemberId>,
@@ -118,11 +118,11 @@ fn other_holders<S, R>(local: &Local<S, R>, record: &ShardRecord) -> BTreeSet<Me
 /// The other holders' part.
 #[derive(Default)]
 pub(crate) struct Helping {
-    /// It has taken entries, and asks for more once they are synced.
+    /// This member has taken entries, and asks for more once they are synced.
     syncing: Option<(SyncId, MemberId, Term, EpochNumber)>,
     /// What the other holders have said of their logs since the primary last asked.
     heard: BTreeMap<MemberId, Held>,
-    /// As far as the index, it is known to be that primary's history.
+    /// A log that is known to be that primary's history, as far as the index.
     path: Option<(Term, LogShape, u64)>,
     /// For a salvage: the entries that the primary's log confirms, and all that its own log has.
     pub logged: [Option<Box<LogLayers>>; 2],

@@ -75,7 +75,7 @@ pub(crate) enum Body {
     Commits(Vec<(ShardId, Position)>),
 }
 
-/// From a primary, proposed or active. Each makes the receiver refuse older epochs from then on.
+/// A message from a primary, proposed or active. Each makes the receiver refuse older epochs from then on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Ask {
     /// Asks for a testimony. `old_boot` is the receiver's boot in the epoch being replaced.
@@ -84,7 +84,7 @@ pub(crate) enum Ask {
         /// The sender's.
         log: LogShape,
     },
-    /// To a new replica: seal this old one, which the primary can't reach, and pass on its answer.
+    /// Asks a new replica to seal this old one, which the primary can't reach, and to pass on its answer.
     SealOther {
         member: MemberId,
         old_boot: Option<BootId>,
@@ -97,14 +97,14 @@ pub(crate) enum Ask {
     },
     Fetch {
         after: Position,
-        /// The end of the fragment that has them, if they aren't in the log.
+        /// The end of the fragment that has the entries, if they aren't in the log.
         fragment: Option<Position>,
     },
     Append(Append),
     Copy(CopyCall),
-    /// To the old primary: this epoch serves already, escorted, and here is what it kept.
+    /// Tells the old primary that this epoch serves already, escorted, and what it kept.
     HandOver(Activation),
-    /// A holder that can't read them either gives the layers that it can.
+    /// Asks for the rows of a hole. A holder that can't read them either gives the layers that it can.
     Rows(Box<Hole>),
     /// The only one that isn't from a primary: a holder that is asked for rows catches up from any log of this era.
     Committed {
@@ -191,7 +191,7 @@ pub(crate) struct Ack {
     pub round: u64,
     /// Durably so.
     pub full: bool,
-    /// It is out of epochs for being slow, so no write is to wait for it.
+    /// The sender is out of epochs for being slow, so no write is to wait for it.
     pub is_slow: bool,
 }
 
@@ -217,7 +217,7 @@ pub(crate) struct Testimony {
     pub full: bool,
     /// The disk is known to hold all that the boot in question synced.
     pub unbroken: bool,
-    /// At the log's end.
+    /// The checksum at the log's end.
     pub checksum: Checksum,
     /// Its entry at the last position that the asker's log has too.
     pub meeting: Option<EntryId>,

@@ -18,7 +18,7 @@ use crate::local::{Local, Output};
 use crate::message::{Body, Message};
 use crate::timing;
 
-/// So that two are not replicas of the shard.
+/// With this many neighbours, at least two are not replicas of the shard.
 const NEIGHBOURS: usize = COPIES + 1;
 const TELL_EVERY: Time = Time::from_secs(1);
 /// A message may be lost, and neighbours change.
@@ -60,12 +60,12 @@ impl Neighbours {
 }
 
 impl<S: Store, Reply> Local<S, Reply> {
-    /// They are the next in the order of ids.
+    /// The neighbours, which are the next members in the order of ids.
     fn neighbours(&self) -> impl Iterator<Item = &Peer> {
         self.routing.peers_after(self.me).filter(|it| it.up && !it.leaving).take(NEIGHBOURS)
     }
 
-    /// For a shard that it leads in this epoch.
+    /// Notes a commit of a shard that this member leads in this epoch, for the neighbours to be told.
     pub fn note_own_commit(&mut self, shard: ShardId, epoch: &Epoch) {
         if !Guard::NeighboursKeepCommits.holds() || self.neighbours.untold.contains_key(&shard) {
             return;

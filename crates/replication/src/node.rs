@@ -63,7 +63,7 @@ pub struct Node<S, O: Operation> {
 struct Shards<O: Operation> {
     all: BTreeMap<ShardId, Box<Shard<O>>>,
     touched: Vec<ShardId>,
-    /// Those that weren't idle, or watched the routing, at their last flush. Ticks and maps pass the others by.
+    /// The shards that weren't idle, or watched the routing, at their last flush. Ticks and maps pass the others by.
     active: BTreeSet<ShardId>,
 }
 
@@ -91,7 +91,7 @@ impl<O: Operation> Shards<O> {
         }
     }
 
-    /// All that may be other than idle, some of them twice.
+    /// All shards that may be other than idle, some of them twice.
     fn active(&self) -> impl Iterator<Item = (ShardId, &Shard<O>)> {
         self.active.iter().chain(&self.touched).map(|id| (*id, &*self.all[id]))
     }
@@ -131,7 +131,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         &self.local.store
     }
 
-    /// For exports and imports. A replica's state is changed only by the node.
+    /// Gives exports and imports the store. A replica's state is changed only by the node.
     pub fn store_mut(&mut self) -> &mut S {
         &mut self.local.store
     }
@@ -226,12 +226,13 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.value_bytes_read
     }
 
-    /// In the order of their arrival. Due after each [`Self::request`] and [`Self::flush`], and before the next request.
+    /// Takes the deferred requests, in the order of their arrival. Call it after each [`Self::request`] and
+    /// [`Self::flush`], and before the next request.
     pub fn take_deferred(&mut self) -> Vec<Deferred<O>> {
         std::mem::take(&mut self.deferred)
     }
 
-    /// For a request that has to wait its turn anyway.
+    /// Starts the reads of a request that has to wait its turn anyway.
     pub fn read_ahead(&mut self, operation: &impl Operation) -> Vec<PendingRead> {
         self.local.await_reads(None);
         let shard = self.local.routing.shard_of(operation.slot()).and_then(|id| self.shards.all.get_mut(&id));
@@ -295,7 +296,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         self.local.tell_neighbours();
     }
 
-    /// It serves none of these epochs from now on, and tells whomever it grants a lease.
+    /// The member serves none of these epochs from now on, and tells whomever it grants a lease.
     pub fn revoke(&mut self, revoked: &Revoked) {
         self.with_lease(|lease, _| lease.revoked.add(revoked));
     }
@@ -350,12 +351,12 @@ impl<S: Store, O: Operation> Node<S, O> {
         }
     }
 
-    /// For the registration.
+    /// How the member was sidelined, which it repeats in its registration.
     pub fn sidelined(&self) -> Option<Sidelined> {
         self.sidelined
     }
 
-    /// For the next heartbeat.
+    /// Takes the waits for the next heartbeat.
     pub fn take_waits(&mut self, now: Time) -> Waits {
         self.local.take_waits(now)
     }

@@ -33,7 +33,7 @@ pub(crate) enum OldDedupRecords {
         page_bytes: usize,
     },
     Unnoted,
-    /// Or left to a later primary, since the slot has a hole.
+    /// The sweep is done, or is left to a later primary since the slot has a hole.
     Done,
 }
 

@@ -89,13 +89,13 @@ pub(crate) struct View<'a, S, R> {
     dedup_records: Vec<Effect>,
     token_rows: BTreeMap<Bytes, Effect>,
     observed: u64,
-    /// Its reply may hold a copy of each, wherever they came from.
+    /// The bytes of all values that the request has read. Its reply may hold a copy of each, wherever they came from.
     bytes_read: usize,
     pub has_scanned: bool,
     /// Each key is looked up, but counts as absent, so that the operation goes on to its others. Nothing of it is kept.
     pub is_rehearsal: bool,
     instant: Option<RequestTime>,
-    /// That of the last key that it looked up with one. A write that only keeps it gives no new one.
+    /// The deadline of the last key that the request found with one. A write that only keeps it gives no new one.
     found_deadline: Option<Deadline>,
     needs_record: bool,
     has_met_fence: bool,

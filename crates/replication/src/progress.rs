@@ -61,7 +61,7 @@ pub(crate) struct Progress {
     catch_up: CatchUp,
     probed: Time,
     heard: Time,
-    /// As of the last tick.
+    /// How long the replica may stay silent, as of the last tick.
     tolerated_silence: Time,
     /// Since when it has owed an acknowledgement without making progress.
     owing_since: Option<Time>,

@@ -39,7 +39,7 @@ pub(crate) struct Waiter<O: Operation> {
     pub checksum: Checksum,
     /// The confirming round that a read needs. 0 for a write, whose own entry confirms the epoch.
     pub round: u64,
-    /// It has read more than its own slot.
+    /// The request has read more than its own slot.
     pub has_scanned: bool,
 }
 
@@ -54,7 +54,7 @@ impl<O: Operation> Waiter<O> {
     }
 }
 
-/// They outlive the primary's role: a deposed primary learns their fate from the next activation.
+/// The waiting requests outlive the primary's role: a deposed primary learns their fate from the next activation.
 pub(crate) struct Waiters<O: Operation> {
     epoch: EpochNumber,
     writes: VecDeque<Waiter<O>>,
@@ -75,7 +75,7 @@ impl<O: Operation> Waiters<O> {
         !self.is_empty() && self.epoch < epoch
     }
 
-    /// For a primary that goes on into the next epoch with its whole log.
+    /// Keeps the requests waiting when the primary goes on into the next epoch with its whole log.
     pub fn carry_over(&mut self, epoch: EpochNumber) {
         self.epoch = epoch;
     }

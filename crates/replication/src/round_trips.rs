@@ -15,13 +15,13 @@ use crate::message::{Body, Message, Ping};
 use crate::timing;
 
 const LONG_WAIT: Duration = Duration::from_millis(100);
-/// After the last long wait.
+/// Pings go on for this long after the last long wait.
 const PING_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct RoundTrips {
     watched: BTreeMap<MemberId, Watched>,
-    /// As of the present tick.
+    /// How long each peer is overdue, as of the present tick.
     overdue: BTreeMap<MemberId, Duration>,
     reported_at: Option<Time>,
 }
@@ -30,7 +30,7 @@ pub(crate) struct RoundTrips {
 struct Watched {
     until: Time,
     pinged_at: Time,
-    /// Of the last ping that was answered.
+    /// The round trip of the last ping that was answered.
     round_trip: Duration,
     /// A wait for it has been overdue since that answer.
     is_overdue: bool,

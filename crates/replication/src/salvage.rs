@@ -35,7 +35,7 @@ use crate::mending::{Asking, LogLayers};
 use crate::message::BATCH_BYTES;
 use crate::tokens::Tokens;
 
-/// For the other holders' answers about one place. The shard serves nothing meanwhile.
+/// How long to wait for the other holders' answers about one place. The shard serves nothing meanwhile.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) struct Salvage {
@@ -43,7 +43,7 @@ pub(crate) struct Salvage {
     permitted: Ranks,
     /// The epoch for which it is at work.
     pub term: Option<Term>,
-    /// At any time from the permission until the work began. The person counted on what they hold.
+    /// The members that were up at any time from the permission until the work began. The person counted on what they hold.
     were_up: BTreeSet<MemberId>,
     logged: Option<Box<LogLayers>>,
     asking: Asking,
@@ -94,7 +94,7 @@ impl Salvage {
         local.store.commit(shard, index);
     }
 
-    /// For a candidate that has the best log. Returns whether it has ended, one way or the other.
+    /// Takes the salvage further, on a candidate that has the best log. Returns whether it has ended, one way or the other.
     pub fn advance<S: Store, R>(
         &mut self,
         local: &mut Local<S, R>,

@@ -68,7 +68,7 @@ pub(crate) struct Shard<O: Operation> {
     /// True of the first held request. It may be a long scan, so it runs again at a flush, and not at each arrival.
     awaits_clocks: bool,
     waiters: Waiters<O>,
-    /// For the node to hand back.
+    /// The requests that the node is to hand back.
     pub deferred: Vec<Deferred<O>>,
     /// Questions whose answers wait for the disk.
     unanswered: Vec<(MemberId, Term, Ask)>,
@@ -141,7 +141,7 @@ impl<O: Operation> Shard<O> {
         }
     }
 
-    /// If it serves.
+    /// The shard's primary, if it is this member and serves.
     pub fn leader(&mut self) -> Option<&mut Leader> {
         match &mut self.role {
             Role::Leader(leader) if leader.serving_since.is_some() => Some(leader),

@@ -24,7 +24,7 @@ pub(crate) struct SharedWindows {
     streams: BTreeMap<(ShardId, MemberId), Share>,
     members: BTreeMap<MemberId, Window>,
     last_ticket: u64,
-    /// Those with more room or a new turn.
+    /// The members that have more room or a new turn.
     eased: BTreeSet<MemberId>,
 }
 

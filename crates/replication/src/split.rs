@@ -62,7 +62,7 @@ impl SplitFilter {
         None
     }
 
-    /// To be received again after a split.
+    /// Takes the seals that came early, so that they can be received again after a split.
     pub fn take_early(&mut self) -> impl Iterator<Item = (MemberId, BootId, Message)> + use<> {
         std::mem::take(&mut self.early_seals).into_values()
     }

@@ -142,7 +142,7 @@ impl Tokens {
         Ok([Some(kept.row(token)), (noted != sweep).then(|| self.row_of(noted))])
     }
 
-    /// The same for the tokens among a backup's rows, whose windows begin again.
+    /// Makes the rows for the tokens among a backup's rows, whose windows begin again.
     pub fn restored_rows(
         &mut self,
         store: &mut impl Store,

@@ -12,10 +12,10 @@ use ebb_protocol::value::Value;
 use hashbrown::HashTable;
 
 struct Written {
-    /// Of its entry.
+    /// The index of the entry that wrote the row.
     index: u64,
     row: Effect,
-    /// Of the key alone. Rows are found by it, so one whose key has changed is still met, and fails its check.
+    /// The hash of the key alone. Rows are found by it, so one whose key has changed is still met, and fails its check.
     place: u64,
     hash: u64,
 }
@@ -51,14 +51,14 @@ impl Uncommitted {
         }
     }
 
-    /// With the index of the entry that wrote it. The value is `None` for a deletion.
+    /// Returns the index of the entry that last wrote the key, and the value. The value is `None` for a deletion.
     pub fn get(&self, key: &[u8]) -> Option<(u64, Option<&Value>)> {
         let place = self.hasher.hash_one(key);
         let written = self.latest.find(place, |it| it.is_for(place, key))?;
         Some((written.index, written.checked().value.as_ref()))
     }
 
-    /// In an order that differs between processes.
+    /// All rows, in an order that differs between processes.
     pub fn rows(&self) -> impl Iterator<Item = &Effect> {
         self.latest.iter().map(Written::checked)
     }

@@ -12,7 +12,7 @@ const MISSED_REPEATS: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct GatewayLoads {
-    /// By the host's number, each with when it came.
+    /// Each gateway's latest report and when it came, by the host's number.
     usage: BTreeMap<usize, (Usage, Time)>,
     /// Whether each member's gateway takes clients, for those that have said.
     presence: BTreeMap<MemberId, bool>,

@@ -36,18 +36,18 @@ const GAP_PER_MEMBER: Duration = Duration::from_micros(200);
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// A new leader waits no longer for the last gateway's word, without which it could move a client that is being served.
 const TO_HEAR_ALL: Duration = Duration::from_secs(3);
-/// By then an address has given up waiting for its entry, and gone by its hash.
+/// After this long an address has given up waiting for its entry, and gone by its hash.
 const ASKED_FOR: Duration = Duration::from_millis(300);
-/// Until then a new address is taken to be as busy as the others.
+/// For this long, a new address is taken to be as busy as the others.
 const NEW_FOR: Duration = Duration::from_secs(10);
 /// An entry may be dropped once it has had no connection for this long.
 const UNUSED_FOR: Duration = Duration::from_mins(10);
-/// In requests a second. A gateway with fewer is relieved only on request.
+/// A gateway with fewer requests a second than this is relieved only on request.
 const BUSY: u64 = 1000;
 /// A gateway with more is also relieved by hosts that the usual shrink would take.
 const SWAMPED: u64 = 20_000;
 const OVERLOADED_FOR: Duration = Duration::from_secs(15);
-/// For a hand-over to end, and the rates to follow it.
+/// The time for a hand-over to end, and for the rates to follow it.
 const TO_SETTLE: Duration = Duration::from_secs(20);
 const BETWEEN_MOVES_OF_AN_ADDRESS: Duration = Duration::from_mins(10);
 /// A move's second step waits no longer for a gateway, which may be dead.
@@ -57,7 +57,7 @@ type Changes = BTreeMap<Clients, Option<Place>>;
 
 #[derive(Default)]
 pub(crate) struct ClientPlacement {
-    /// Each with when it was last asked for.
+    /// The addresses that wait for an entry, each with when it last asked.
     unplaced: BTreeMap<IpAddr, Time>,
     is_in_flight: bool,
     next_change: Time,
@@ -71,7 +71,7 @@ pub(crate) struct ClientPlacement {
     /// The version of the table that has the first step of the moves under way, and when it was first seen.
     moving: Option<(u64, Time)>,
     settled_at: Time,
-    /// By the host's number.
+    /// Since when each gateway has been overloaded, by the host's number.
     overloaded_since: BTreeMap<usize, Time>,
     is_to_rebalance: bool,
     unreached: Unreached,
@@ -91,7 +91,7 @@ impl ClientPlacement {
         self.next_review = if now >= self.settled_at { now } else { self.next_review };
     }
 
-    /// It may be the last that a move was waiting for.
+    /// Notes a gateway's report, which may be the last that a move was waiting for.
     pub fn note_usage(&mut self, host: usize, usage: &Usage, now: Time) {
         self.unreached.note_usage(host, usage);
         self.next_review = if self.is_moving { now } else { self.next_review };

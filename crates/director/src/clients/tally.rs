@@ -8,7 +8,7 @@ use ebb_protocol::seniority::{usual_size, usual_stayers};
 
 use crate::facts::View;
 
-/// In requests a second, what an address weighs for having a connection. It may get busy at any time.
+/// What an address weighs for having a connection, in requests a second. It may get busy at any time.
 pub(super) const CONNECTED: u64 = 50;
 /// A busy gateway would slow a coordinator down, so its host loses ties.
 const COORDINATING: u64 = 10;
@@ -27,7 +27,7 @@ pub(super) struct Gateway {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Among {
     Stayers,
-    /// Those with a higher id.
+    /// The members with a higher id than this one.
     After(MemberId),
     /// The stayers, and all with a higher id.
     StayersOrAfter(MemberId),

@@ -13,10 +13,11 @@ use super::relief::{Moves, hand_on};
 use super::tally::{Among, Served, Tally};
 use crate::facts::View;
 
-/// In this many different seconds, with no connection between. A gateway reports a connection within a second or two.
+/// An address is unreached once it has asked for maps in this many different seconds, with no connection between. A
+/// gateway reports a connection within a second or two.
 const ASKS: u32 = 5;
 const ASKS_AGAIN_WITHIN: Duration = Duration::from_secs(15);
-/// So many gateways are tried in the next time.
+/// At most this many gateways are tried within `REMEMBERED_FOR`.
 const MOST_MOVES: usize = 3;
 const REMEMBERED_FOR: Duration = Duration::from_mins(10);
 
@@ -28,7 +29,7 @@ pub(super) struct Unreached {
 }
 
 struct Asking {
-    /// That of their gateway.
+    /// The host of these clients' gateway.
     host: usize,
     asks: u32,
     last: Time,

@@ -37,8 +37,8 @@ impl Backlog {
 /// What each receiver has yet to take.
 pub(crate) struct Backlogs {
     pub by_receiver: BTreeMap<MemberId, Backlog>,
-    /// Of a copy between machines that have little else to do, in bytes a second.
+    /// The speed of a copy between machines that have little else to do, in bytes a second.
     pub lone_speed: f64,
-    /// They have only the copies of a small request, which go ahead of the rest.
+    /// The backlogs hold only the copies of a small request, which go ahead of the rest.
     pub is_of_a_small_request: bool,
 }

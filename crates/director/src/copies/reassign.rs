@@ -28,7 +28,7 @@ const LEAST_INTERVAL_PER_SHARD: Duration = Duration::from_micros(100);
 const SPEED_UP_WHEN_ALONE: f64 = 1.25;
 /// A receiver is behind if it needs this many times as long as all do together.
 const BEHIND: f64 = 1.2;
-/// It is far behind once it has been late for this long, and by this much.
+/// A receiver is far behind once it has been late for this many seconds, and by as many.
 const FAR_BEHIND_SECONDS: f64 = 2.0;
 
 /// Since when each receiver, or the one copy into it that is named, has been late without a break.
@@ -100,14 +100,14 @@ impl Copies {
         })
     }
 
-    /// While any of its copies has yet to begin.
+    /// The backlogs of a small request's copies that have yet to begin. `None` if there are none.
     fn backlogs_of_a_small_request(&self, view: View) -> Option<BTreeMap<MemberId, Backlog>> {
         let mut backlogs = self.backlogs(view, Some(self.requests.small()?));
         backlogs.values_mut().for_each(|backlog| backlog.copies.retain(|it| !it.has_begun));
         backlogs.values().any(|backlog| !backlog.copies.is_empty()).then_some(backlogs)
     }
 
-    /// Of the members that are up and have a known speed, and of all requests or those of one size.
+    /// The backlogs of the members that are up and have a known speed. They cover all requests, or those of one size.
     fn backlogs(&self, view: View, request: Option<usize>) -> BTreeMap<MemberId, Backlog> {
         let backlog = |&member: &MemberId| {
             let bytes_per_second = self.speeds.of_receiver(member).filter(|_| view.roster.is_up(member))?;
@@ -158,7 +158,8 @@ impl Copies {
         backlogs
     }
 
-    /// Those that are far slower than their receiver could be, and would outlast the rest. Each with its seconds left.
+    /// The copies that are far slower than their receiver could be, and would outlast the rest. Each comes with its
+    /// seconds left.
     fn late_copies(
         &self,
         view: View,

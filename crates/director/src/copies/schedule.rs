@@ -15,14 +15,16 @@ use crate::Action;
 use crate::facts::View;
 use crate::room::{Holdings, Rooms};
 
-/// At its full pace, while there are clients. More would only queue in front of the logs.
+/// How many copies a machine receives at its full pace, while there are clients. More would only queue in front of the
+/// logs.
 const STREAMS_INTO_A_MACHINE: usize = 32;
-/// At its least pace. One disk serves about so many without a queue.
+/// How many copies a machine receives at its least pace. One disk serves about so many without a queue.
 const FEWEST_STREAMS_INTO_A_MACHINE: f64 = 6.0;
 /// A machine gets a stream for this many members at any pace. Where processors are short, each member has an equal
 /// part of them, so a fixed number of streams would get the less done the more there is to copy.
 const MEMBERS_FOR_A_STREAM: f64 = 10.0;
-/// For each member of a shared machine, or under a cap that they can reach: one ships while the other starts or ends.
+/// The streams for each member of a shared machine, or under a cap that they can reach: one ships while the other
+/// starts or ends.
 const STREAMS_FOR_EACH: usize = 2;
 /// A smaller copy spends its time on round trips rather than on bytes, so it counts as part of a stream.
 const FULL_COPY_BYTES: f64 = (2 << 20) as f64;
@@ -134,7 +136,8 @@ impl Copies {
         started
     }
 
-    /// Of the shards that are about as urgent and as large as the first, the one with the best source.
+    /// Chooses a receiver's next copy: among the shards that are about as urgent and as large as the first, the one
+    /// with the best source.
     fn choose<'a>(
         &self,
         view: View,

@@ -23,7 +23,7 @@ const COST_OF_SAME_PAIR: f64 = 3.0;
 const CROWDED: f64 = 2.0;
 
 impl Copies {
-    /// For a copy that is about to start, with its cost. `None` if it should wait for a source.
+    /// Returns the cost and the source of a copy that is about to start. `None` if it should wait for a source.
     pub(super) fn first_source(
         &self,
         situation: Situation,
@@ -67,7 +67,7 @@ impl Copies {
         self.best_source(situation, usage, to, may_send)
     }
 
-    /// With its cost, which is about how long the copy would take, in parts of the usual time.
+    /// Returns the cheapest source with its cost, which is about how long the copy would take, in parts of the usual time.
     pub(super) fn best_source(
         &self,
         situation: Situation,

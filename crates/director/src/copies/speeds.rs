@@ -66,7 +66,7 @@ pub(crate) struct Speeds {
     begun: BTreeMap<ShardId, BTreeSet<MemberId>>,
     receivers: BTreeMap<MemberId, Meter>,
     sources: BTreeMap<MemberId, Source>,
-    /// Of the average stream.
+    /// The speed of the average stream.
     usual: Meter,
     /// The seconds that the latest receiver had left, in each of the last rounds.
     latest_receivers: VecDeque<f64>,
@@ -154,7 +154,7 @@ impl Speeds {
         self.receivers.get(&member).map_or(0.0, |meter| meter.best)
     }
 
-    /// At its best, since the copies that are left at the end are the slow ones.
+    /// The best speed that the average stream has had, since the copies that are left at the end are the slow ones.
     pub fn of_usual_copy(&self) -> Option<f64> {
         self.usual.rate().map(|_| self.usual.best)
     }
@@ -193,7 +193,7 @@ impl Speeds {
         self.sources.get(&member).is_none_or(|it| it.sent.best < rate)
     }
 
-    /// As a source.
+    /// Whether `member` is a far quicker source than the other.
     pub fn is_far_quicker(&self, member: MemberId, than: MemberId) -> bool {
         let Some(limit) = self.sources.get(&than).and_then(|slow| slow.limit) else { return false };
         self.sources.get(&member).and_then(|it| it.sent.rate()) > Some(limit * FAR_QUICKER)

@@ -32,7 +32,7 @@ pub(crate) struct Traffic {
     /// The most since it was last calm, so that it lasts while leavers are removed.
     crowding: f64,
     clients_until: Time,
-    /// By member, for its present session.
+    /// The last order that each member was sent in its present session.
     told: BTreeMap<MemberId, PaceOrder>,
     paces: BTreeMap<MemberId, u8>,
     pub requests_per_second: f64,
@@ -67,7 +67,7 @@ impl Traffic {
         now < self.clients_until
     }
 
-    /// From 0 to 1, as the member last said.
+    /// The pace that the member last reported, from 0 to 1.
     pub fn pace_of(&self, member: MemberId) -> Option<f64> {
         self.paces.get(&member).map(|percent| f64::from(*percent) / 100.0)
     }

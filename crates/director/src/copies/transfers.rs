@@ -21,7 +21,7 @@ const BYTES_WORTH_A_SECOND: u64 = 256 << 20;
 pub(crate) const WAIT_WITH_ONE_COPY: Duration = Duration::from_secs(2);
 /// A receiver that fails this often by its own fault, with no progress in between, is given up on.
 const OWN_FAILURES: u32 = 5;
-/// So is one that is idle for this long and names no fault.
+/// A receiver is also given up on if it is idle for this long and names no fault.
 const STUCK_AFTER: Duration = Duration::from_secs(30);
 /// A copy that is slow from every source must still end.
 const MOST_SLOW_SOURCES: u32 = 3;
@@ -37,7 +37,7 @@ pub(crate) struct Transfers {
     running: BTreeMap<(ShardId, MemberId), Running>,
     /// Receivers that are given no copies: until when, and why.
     barred: BTreeMap<MemberId, (Time, String)>,
-    /// From the first to the second, until when.
+    /// Until when the link from the first member to the second counts as dead.
     dead_links: BTreeMap<(MemberId, MemberId), Time>,
 }
 
@@ -115,7 +115,7 @@ impl Transfers {
         self.barred.contains_key(&member)
     }
 
-    /// Each with the cause.
+    /// The barred members, each with the cause.
     pub fn barred(&self) -> impl Iterator<Item = (MemberId, &str)> {
         self.barred.iter().map(|(member, (_, cause))| (*member, cause.as_str()))
     }

@@ -17,7 +17,7 @@ const OLD_VOTERS: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Hearing {
-    /// Those who have reported their commits to this leader.
+    /// The members that have reported their commits to this leader.
     pub heard: BTreeSet<MemberId>,
     /// Some shard has had a proposal, or is about to.
     pub is_needed: bool,

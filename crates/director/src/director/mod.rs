@@ -77,7 +77,7 @@ pub struct Director {
     is_only_slow_voter: bool,
     /// The map's version when this leader began, unless it had no shards to lose track of.
     inherited_version: Option<u64>,
-    /// Those that have had a session with this leader.
+    /// The members that have had a session with this leader.
     met: BTreeSet<MemberId>,
     held_registrations: BTreeSet<MemberId>,
     /// The latest epoch in which any of those knew of a commit, of any shard.
@@ -87,7 +87,7 @@ pub struct Director {
     sessions: BTreeMap<SessionId, MemberId>,
     relays: relays::Relays,
     contenders: BTreeMap<MemberId, Contender>,
-    /// To be steered at the next poll.
+    /// The shards to steer at the next poll.
     dirty: BTreeSet<ShardId>,
     planning: Planning,
     copies: Copies,

@@ -50,7 +50,7 @@ impl Director {
         zones_in_reach.len() < COPIES && self.facts.roster.is(member, |it| !zones_in_reach.contains(&it.zone))
     }
 
-    /// Those with a member that could hold replicas, and has a direct session or may be about to.
+    /// The zones with a member that could hold replicas, and has a direct session or may be about to.
     fn zones_in_reach(&self, map: &ClusterMap, apart_from: Option<MemberId>) -> BTreeSet<usize> {
         let counts = |(id, it): &(&MemberId, &Presence)| {
             Some(**id) != apart_from

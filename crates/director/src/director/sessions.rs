@@ -389,7 +389,7 @@ impl Director {
         self.remedy(map, |health, now, roster, sparing| health.remedies(now, roster, sparing));
     }
 
-    /// Between sweeps, since writes are waiting.
+    /// Sidelines overdue members between sweeps, since writes are waiting.
     pub(super) fn review_overdue(&mut self, map: &ClusterMap) {
         if self.look_at_overdue.take_if(|at| self.facts.now >= *at).is_some() {
             self.remedy(map, |health, now, roster, sparing| health.sideline_overdue(now, roster, sparing));

@@ -87,7 +87,7 @@ impl Health {
         changed
     }
 
-    /// Both ends are up, and nothing passes between them.
+    /// Whether both members are up, and nothing passes between them.
     pub fn is_cut(&self, one: MemberId, other: MemberId) -> bool {
         self.reach.is_cut(one, other)
     }
@@ -134,7 +134,7 @@ impl Health {
         !stands_out(STALL, self.evidence.last_trip_to(member, zone).max(self.delay(member)), WAIT_MARGIN)
     }
 
-    /// It is slow, so others lead its shards and send its copies.
+    /// Whether the member is so slow that others lead its shards and send its copies.
     pub fn is_sidelined(&self, member: MemberId) -> bool {
         self.cases.is_sidelined(member)
     }

@@ -22,7 +22,7 @@ impl Health {
         self.overdue.insert(reporter, (now, waits));
     }
 
-    /// Those that the member has just kept waiting, or been kept waiting by.
+    /// The members that this one has just kept waiting, or been kept waiting by.
     pub fn late_partners(&self, member: MemberId) -> BTreeSet<MemberId> {
         let overdue = self.overdue.iter().flat_map(|(by, (_, waits))| waits.keys().map(|late| [*by, *late]));
         let links = overdue.chain(self.stalls.reported()).filter(|ends| ends.contains(&member));

@@ -20,13 +20,13 @@ const LASTING: Duration = Duration::from_secs(4);
 /// Each link is named by the member that reported it, and then the one that is out of reach.
 #[derive(Default)]
 pub(super) struct Reach {
-    /// From a stall until a round trip ends. The reporter sends pings meanwhile.
+    /// A link counts as silent from a stall until a round trip ends. The reporter sends pings meanwhile.
     silent_links: BTreeMap<[MemberId; 2], Spell>,
-    /// Those that have lasted, the lower id first.
+    /// The links whose silence has lasted, each with the lower id first.
     cuts: BTreeSet<[MemberId; 2]>,
-    /// For as long as the gateway of the reporter's host says so.
+    /// A dial counts as failed for as long as the gateway of the reporter's host says so.
     failed_dials: BTreeMap<[MemberId; 2], Spell>,
-    /// Empty if they are too many for the fault to be theirs.
+    /// The members that can't be reached. It is empty if they are too many for the fault to be theirs.
     unreachable: BTreeSet<MemberId>,
 }
 

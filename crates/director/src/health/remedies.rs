@@ -67,7 +67,7 @@ enum Phase {
         until: Time,
     },
     OnTrial,
-    /// It serves, as the others can't do without it. That is looked at again at this time.
+    /// The member serves, as the others can't do without it. The leader looks at that again at this time.
     Needed {
         until: Time,
     },
@@ -82,9 +82,9 @@ struct Case {
     /// A lull says little about a member that has only stalled now and then, or that was let back in a short while ago.
     was_steady: bool,
     has_relapsed: bool,
-    /// It was sidelined for one overdue wait, and its score has yet to bear that out.
+    /// The member was sidelined for one overdue wait, and its score has yet to bear that out.
     is_provisional: bool,
-    /// After a relapse, its score is given until then to do so.
+    /// After a relapse, the member's score has until this time to bear the sidelining out.
     provisional_until: Time,
     /// The time from which the member's grace is counted.
     slow_since: Time,
@@ -155,7 +155,8 @@ impl Case {
         format!("{}, at a load of {load} MiB/s. It must be quick for {quick_for:.1?}{relapse}", self.slowness)
     }
 
-    /// On a busy network some wait of every member stands out, and that must not keep this one out.
+    /// Whether this wait shows the member to be still slow. On a busy network some wait of every member stands out, and
+    /// that must not keep this one out.
     fn is_still_slow(&self, slowness: Slowness) -> bool {
         self.is_erratic() || slowness.takes * STANDS_OUT_BY >= self.first_wait
     }
@@ -432,8 +433,8 @@ impl Health {
             .chain(self.in_doubt().filter(|member| roster.is_up(*member)).map(doubt))
     }
 
-    /// Those that may be left out of the epochs with no further fault: when a recall ends, or on waits that are over
-    /// but still count.
+    /// The members that may be left out of the epochs with no further fault: when a recall ends, or on waits that are
+    /// over but still count.
     fn in_doubt(&self) -> impl Iterator<Item = MemberId> {
         let recalled =
             self.cases.open.iter().filter(|(_, case)| matches!(case.phase, Phase::Recalled { .. }));

@@ -25,14 +25,14 @@ pub(crate) struct Stall {
 
 #[derive(Default)]
 pub(super) struct Stalls {
-    /// For a primary and the member that holds it up, when that was first and last reported.
+    /// When each stall was first and last reported, by the primary and the member that holds it up.
     reports: BTreeMap<[MemberId; 2], (Time, Time)>,
     unjudged: Vec<Stall>,
     /// When each member was last found silent.
     silences: BTreeMap<MemberId, Time>,
     /// What the members' own reports have earned.
     patience_for_load: Duration,
-    /// That, or more if heartbeats arrive late, which may be the leader's own fault.
+    /// The patience for load, or more if heartbeats arrive late, which may be the leader's own fault.
     patience: Duration,
     reviewed_at: Time,
     hung: BTreeSet<MemberId>,
@@ -130,7 +130,7 @@ impl Health {
         self.evidence.patience_for_cores()
     }
 
-    /// Those that have been silent for too long, given the limit in a sound cluster, each with its own limit.
+    /// The members that have been silent for too long, each with its own limit. `usual` is the limit in a sound cluster.
     pub fn too_silent(&self, now: Time, roster: &Roster, usual: Duration) -> BTreeMap<MemberId, Duration> {
         let past = |patience: Duration| {
             let limit = patience.clamp(usual, usual * LONGEST_SILENCE_FACTOR);
@@ -153,7 +153,7 @@ impl Health {
         self.stalls.unjudged.push(stall);
     }
 
-    /// Those noted since the last call that have lasted too long, each with how long. They are judged together,
+    /// The stalls noted since the last call that have lasted too long, each with how long. They are judged together,
     /// since one alone can't show overload.
     pub fn overdue_stalls(&mut self, now: Time, roster: &Roster) -> Vec<(Stall, Duration)> {
         let unjudged = std::mem::take(&mut self.stalls.unjudged);
@@ -181,7 +181,7 @@ impl Health {
         now + PEAK_MEMORY
     }
 
-    /// It syncs nothing, and is left out of every epoch.
+    /// Whether the member syncs nothing, and so is left out of every epoch.
     pub fn is_hung(&self, member: MemberId) -> bool {
         self.stalls.hung.contains(&member)
     }

@@ -14,7 +14,7 @@ pub(super) const WAIT_MARGIN: Duration = Duration::from_millis(20);
 /// A member's links must be slow this many times as often as the median member's. Its partners share its trouble, so
 /// among four members the ratio is only three.
 pub(super) const LINKS_STAND_OUT_BY: f64 = 2.5;
-/// And its count of stalls must be this many standard deviations above what the other links lead one to expect.
+/// A link's count of stalls must also be this many standard deviations above what the other links lead one to expect.
 const DEVIATIONS_BEYOND_CHANCE: f64 = 4.0;
 /// A round trip that stands out from this one is no matter of distance.
 pub(super) const LONGEST_DISTANCE: Duration = Duration::from_millis(100);

@@ -234,7 +234,8 @@ impl ClusterMap {
         }
     }
 
-    /// And no shard may need its old files: a shard forgets its former replicas only once it has three full ones.
+    /// Whether the leaver is drained, and no shard may need its old files. A shard forgets its former replicas only
+    /// once it has three full ones.
     pub(crate) fn is_drained(&self, id: MemberId) -> bool {
         let mut held = self.members.get(&id).into_iter().flat_map(|member| &member.held);
         self.check_drained(id).is_ok() && held.all(|shard| !self.shard(*shard).record.former.contains(&id))
@@ -248,7 +249,7 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// It has passed a proof, and `ebb recover` has not called on it since.
+    /// Whether the leaver has passed a proof, and `ebb recover` has not called on it since.
     pub(crate) fn is_proved(&self, id: MemberId) -> bool {
         self.proved.contains(&id) && self.is_drained(id)
     }
@@ -259,7 +260,8 @@ impl ClusterMap {
         self.members.get(&member).filter(|_| self.epoch_floor == 0).map(|member| &member.held)
     }
 
-    /// After which its proof needs replicas read back. A recovery may have lost the exclusion, and counts as a later one.
+    /// The exclusion after which the leaver's proof needs replicas read back. A recovery may have lost the exclusion,
+    /// and counts as a later one.
     pub(crate) fn exclusion_of(&self, leaver: MemberId) -> Exclusion {
         self.exclusions.get(&leaver).copied().unwrap_or_default().max(Exclusion(self.epoch_floor))
     }

@@ -8,15 +8,15 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Forgets {
-    /// Those that the operator last named, whether or not that counts.
+    /// The members that the operator last named, whether or not their commands count.
     pub named: BTreeSet<MemberId>,
-    /// Heard of since the member last registered.
+    /// The commands that have been heard of since the member last registered.
     open: BTreeMap<MemberId, BTreeSet<ForgetId>>,
     spent: BTreeMap<MemberId, BTreeSet<ForgetId>>,
 }
 
 impl Forgets {
-    /// Returns the members for which they count.
+    /// Records `ebb forget` commands. Returns the members that haven't come back since theirs.
     pub fn take(&mut self, forgets: &BTreeMap<MemberId, ForgetId>) -> BTreeSet<MemberId> {
         self.named = forgets.keys().copied().collect();
         let counting = Vec::from_iter(forgets.iter().filter(|(member, id)| !self.is_spent(**member, **id)));
@@ -34,7 +34,7 @@ impl Forgets {
         self.spent.get(&member).is_some_and(|spent| spent.contains(&id))
     }
 
-    /// Returns whether any was open.
+    /// Ends the member's open commands, since it is back. Returns whether there were any.
     pub fn spend(&mut self, member: MemberId) -> bool {
         let Some(ids) = self.open.remove(&member) else { return false };
         self.spent.entry(member).or_default().extend(ids);

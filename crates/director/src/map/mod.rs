@@ -60,39 +60,40 @@ pub struct ClusterMap {
     unused_leads: BTreeMap<SocketAddr, BTreeSet<ShardId>>,
     /// How many of the shards were made by splits.
     splits: u32,
-    /// How much longer each may rest.
+    /// How much longer each resting member may rest.
     pub(crate) rest_limits: BTreeMap<MemberId, Duration>,
-    /// Gone for good, on a person's word.
+    /// The members that are gone for good, on a person's word.
     pub(crate) given_up: BTreeSet<MemberId>,
     /// The number of the newest request that the orchestrator is known to have accepted.
     pub(crate) request: u64,
     /// Leavers that have passed a proof.
     proved: BTreeSet<MemberId>,
-    /// Those that have had no epoch of three replicas since `ebb recover` decided on them.
+    /// The shards that have had no epoch of three replicas since `ebb recover` decided on them.
     pub(crate) recovering: BTreeSet<ShardId>,
     /// An entry of each shard's log that was committed a second ago. It exposes old disks when no high-water mark is left.
     commits: BTreeMap<ShardId, Position>,
     pub(crate) once_window: Option<Duration>,
-    /// Their machines are off, on a person's word, and they haven't registered since.
+    /// The members whose machines are off, on a person's word, and that haven't registered since.
     pub(crate) switched_off: BTreeSet<MemberId>,
-    /// For those in `recovering`, unless an earlier release decided on them.
+    /// The shards in `recovering` that have yet to take a write. It lacks any that an earlier release decided on.
     pub(crate) unwritten: BTreeMap<ShardId, Unwritten>,
-    /// Each member's latest. It outlasts the member, whose folder may go late.
+    /// Each member's latest exclusion. It outlasts the member, whose folder may go late.
     exclusions: BTreeMap<MemberId, Exclusion>,
-    /// For those in `unwritten`: where the keys that no holder can read may be deleted.
+    /// The ranks of each shard in `unwritten` in which the keys that no holder can read may be deleted.
     pub(crate) given_up_ranks: BTreeMap<ShardId, Ranks>,
     /// Unused. Stored maps have a place for it.
     recorded_epochs: BTreeMap<ShardId, EpochNumber>,
-    /// Of those in `commits`.
+    /// The checksums of the entries in `commits`.
     commit_checksums: BTreeMap<ShardId, Checksum>,
-    /// Of all the epochs that it has had or been shown. `None` until the quorum is restarted.
+    /// The lineage counts of all the epochs that this map has had or been shown. `None` until the quorum is restarted.
     known_counts: Option<BTreeSet<Count>>,
-    /// Of the epochs for which the shards were last blanked, if they were another recovery's.
+    /// The lineage count of a conflicting forced recovery, for which the shards' records were last blanked. Both
+    /// recoveries may have taken writes, so a person must choose.
     pub(crate) rival: Option<Count>,
     pub(crate) passed_over: BTreeMap<ShardId, Vec<PassedOver>>,
     /// Unused. Stored maps have a place for it.
     pub(crate) awaited_witnesses: BTreeSet<MemberId>,
-    /// No shard gets an epoch meanwhile.
+    /// While the map is unconfirmed, no shard gets an epoch.
     pub(crate) unconfirmed: Option<unconfirmed::Unconfirmed>,
     /// See [`ebb_protocol::map::Caveat::MustReach`].
     pub(crate) must_reach: BTreeMap<ShardId, Position>,
@@ -102,7 +103,8 @@ pub struct ClusterMap {
     pub(crate) comparisons: Comparisons,
     pub(crate) forgets: forgets::Forgets,
     origins: BTreeMap<ShardId, BTreeMap<MemberId, MemberId>>,
-    /// Those that were found to differ and are replicas no longer, but may still have those rows. They raise no alarm.
+    /// The members whose rows were found to differ, and that are replicas no longer but may still have those rows. They
+    /// raise no alarm.
     odd_bystanders: Mismatches,
     /// See [`ebb_protocol::admin::Change::Overrule`].
     pub(crate) overruled: BTreeMap<MemberId, BTreeSet<ShardId>>,
@@ -117,7 +119,7 @@ pub struct ClusterMap {
 /// A recovered shard that has yet to take a write.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Unwritten {
-    /// What it goes on from.
+    /// The position that the shard goes on from.
     pub position: Position,
     /// Its first epoch after the recovery.
     pub from: EpochNumber,
@@ -126,7 +128,8 @@ pub(crate) struct Unwritten {
 }
 
 impl ClusterMap {
-    /// Reads a map that this build or an earlier one encoded. Theirs may lack the last fields, each of which is empty as a zero.
+    /// Reads a map that this build or an earlier one encoded. An earlier one's may lack the last fields, which are
+    /// then read from zeros, and so are empty.
     pub fn decode(bytes: &[u8]) -> postcard::Result<Self> {
         let (map, clients, newest_gateway): (Self, _, _) = postcard::from_bytes(&[bytes, &[0; 64]].concat())?;
         Ok(Self { unused_leads: BTreeMap::new(), clients, newest_gateway, ..map })

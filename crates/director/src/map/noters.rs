@@ -23,9 +23,9 @@ type Set = BTreeMap<MemberId, String>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Noters {
     present: Set,
-    /// With the version that named it.
+    /// The next set, with the version that named it.
     next: Option<(u64, Set)>,
-    /// Each with the version that admitted it, or took it back after its proof.
+    /// Each newcomer, with the version that admitted it or took it back after its proof.
     newcomers: BTreeMap<MemberId, u64>,
 }
 
@@ -127,7 +127,8 @@ impl ClusterMap {
         }
     }
 
-    /// By the next noters too, since a deposed leader's log may have seated them.
+    /// Whether enough noters have noted a version. The next noters must have too, since a deposed leader's log may have
+    /// seated them.
     pub(crate) fn is_noted(&self, has_noted: impl Fn(MemberId) -> bool + Copy) -> bool {
         let mut next = self.noters.iter().flat_map(|it| &it.next);
         self.have_noters_noted(has_noted) && next.all(|(_, set)| are_enough(set, has_noted))

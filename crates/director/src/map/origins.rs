@@ -14,12 +14,12 @@ impl ClusterMap {
         self.origins.get(&shard).and_then(|origins| origins.get(&member)).copied().unwrap_or(member)
     }
 
-    /// Those that have been copied since their replicas were last found equal.
+    /// The shards that have been copied since their replicas were last found equal.
     pub(crate) fn copied_shards(&self) -> impl Iterator<Item = ShardId> {
         self.origins.keys().copied()
     }
 
-    /// Those whose rows are known to differ, whether or not they are replicas now.
+    /// The members whose rows are known to differ, whether or not they are replicas now.
     pub(crate) fn odd_holders(&self, shard: ShardId) -> impl Iterator<Item = MemberId> {
         let lists = [&self.comparisons.mismatches, &self.odd_bystanders];
         lists.into_iter().filter_map(move |it| it.get(&shard)).flatten().copied()
@@ -50,7 +50,8 @@ impl ClusterMap {
         self.comparisons.note_copy(shard, from, to);
     }
 
-    /// Such a copy is an opinion of its own, as it would be after a comparison that it took part in.
+    /// Notes that these copies' sources are sound. Such a copy is an opinion of its own, as it would be after a
+    /// comparison that it took part in.
     pub(super) fn note_sound_sources(&mut self, shard: ShardId, copies: &[CopyOrder], outcome: &mut Outcome) {
         let Some(mut origins) = self.origins.remove(&shard) else { return };
         let running = self.shard(shard).record.copies.iter().filter(|copy| copies.contains(copy));

@@ -26,7 +26,7 @@ use crate::command::{ForcedEpoch, Outcome};
 const LEAP: u64 = 1 << 32;
 
 impl ClusterMap {
-    /// For a quorum that restarts from a log which may lack the last commits, or from no log at all.
+    /// Restarts the map for a quorum whose log may lack the last commits, or that has no log at all.
     pub fn restart(&mut self, parent: Lineage, inventory: Inventory) {
         self.note_ancestors(parent);
         // Past the lineage too, so that no earlier quorum has numbered an epoch as high, wherever its members are.

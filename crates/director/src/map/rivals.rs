@@ -11,13 +11,14 @@ use super::{ClusterMap, shards};
 use crate::command::Outcome;
 
 impl ClusterMap {
-    /// At a restart of the quorum. Its founder may have heard of a `parent` that its log doesn't show.
+    /// Records the lineages that the map descends from, at a restart of the quorum. Its founder may have heard of a
+    /// `parent` that its log doesn't show.
     pub(super) fn note_ancestors(&mut self, parent: Lineage) {
         let own = BTreeSet::from_iter(self.records().map(shards::latest_epoch).map(lineage::count_of));
         self.known_counts.get_or_insert_default().extend(own.into_iter().chain(lineage::counts_in(parent)));
     }
 
-    /// One store made these in turn. They count only if no other restart has prevailed since.
+    /// Notes the recoveries that one store made in turn. They count only if no other restart has prevailed since.
     pub fn note_earlier_recoveries(&mut self, parent: Lineage, earlier: &BTreeSet<Lineage>) {
         if earlier.last() == Some(&parent) {
             self.known_counts

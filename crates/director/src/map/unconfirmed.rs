@@ -24,9 +24,9 @@ use crate::command::{Outcome, Step};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Unconfirmed {
-    /// Those that the restarts have leapt over.
+    /// The versions of the map that the restarts have leapt over.
     lost_versions: Vec<Range<u64>>,
-    /// Those that haven't registered since on the disk that they had, if they had one.
+    /// The members that haven't registered since on the disk that they had, if they had one.
     pub unheard: BTreeMap<MemberId, Option<DiskId>>,
 }
 
@@ -92,7 +92,7 @@ impl ClusterMap {
         }
     }
 
-    /// Those who must have shown their disks before any registration is committed, since that may confirm the map.
+    /// The members that must have shown their disks before any registration is committed, since that may confirm the map.
     pub(crate) fn unheard_witnesses(&self) -> impl Iterator<Item = MemberId> {
         let unheard = self.unconfirmed.iter().flat_map(|it| it.unheard.keys().copied());
         unheard.filter(|member| self.may_vote(*member) && !self.is_given_up(*member))
@@ -126,7 +126,8 @@ impl ClusterMap {
             || unconfirmed.lost_versions.iter().any(|lost| lost.contains(&registration.map_version))
     }
 
-    /// For a registration that doesn't refute the map. It must be applied first.
+    /// The step to apply before a registration that doesn't refute the map, if the member holds entries of epochs after
+    /// the active ones.
     pub(crate) fn step_for_proposals_held(&self, registration: &Registration) -> Option<Step> {
         self.unconfirmed.as_ref().filter(|_| Guard::ProposalsMayHaveServed.holds())?;
         let is_later = |(shard, entry): &(ShardId, Position)| {

@@ -28,9 +28,9 @@ pub(crate) fn only_in(set: Set, other: Set) -> impl Iterator<Item = usize> + Clo
 #[derive(Clone)]
 pub(super) struct Catalog {
     shards: BTreeMap<Set, usize>,
-    /// Those that may be filled though they have no shard yet.
+    /// The sets that may be filled though they have no shard yet.
     offered: BTreeSet<Set>,
-    /// Of both kinds, by site. The last has them all.
+    /// The sets in use and on offer, by site. The last list has them all.
     listed: Vec<BTreeSet<Set>>,
 }
 

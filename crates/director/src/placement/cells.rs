@@ -14,7 +14,7 @@ use crate::scramble;
 pub(super) const CLOSE_PERCENT: i64 = 20;
 /// A zone holds one copy at most, so it can have a third of a cell's quota. This is in percent of that third.
 const MOST_IN_A_ZONE_PERCENT: i64 = 103;
-/// For each place in a cell's sets. The search mostly ends far sooner.
+/// How many swaps are tried for each place in a cell's sets. The search mostly ends far sooner.
 const SWAPS_TRIED: usize = 100;
 
 /// Each site's cell, named by one of its sites.

@@ -24,9 +24,9 @@ pub(crate) struct Site {
 pub(crate) struct Item {
     pub bytes: u64,
     pub base_weight: u64,
-    /// Over the same recent time for every item.
+    /// The count of requests, over the same recent time for every item.
     pub requests: u64,
-    /// Of each request.
+    /// What each request costs.
     pub cost: Cost,
     /// The replicas that may stay, in distinct zones.
     pub slots: Vec<Slot>,
@@ -72,7 +72,8 @@ pub(crate) enum Rebalance {
     Never,
     /// The members or the shards have changed.
     IfUneven,
-    /// Only sizes have, which rise and fall with every compaction. A layout that was even enough must stay so.
+    /// Only the shards' sizes have changed, and those rise and fall with every compaction. A layout that was even
+    /// enough must stay so.
     IfFarFromEven,
 }
 

@@ -13,7 +13,7 @@ use super::{Layout, Load, SLACK_PERCENT};
 
 /// A site's load, in percent of its quota, outside which data is copied just to even things out.
 pub(super) const TOLERATED_PERCENT: RangeInclusive<i64> = 60..=115;
-/// The same while the members stay as they are. The gap between the two is for changes of size.
+/// The range that is tolerated while the members stay as they are. The gap between the two ranges is for changes of size.
 const TOLERATED_AT_REST_PERCENT: RangeInclusive<i64> = 50..=130;
 /// A site that whole sets have brought this near to its quota isn't worth new ones.
 pub(super) const NEAR_ENOUGH_PERCENT: RangeInclusive<i64> = 92..=110;
@@ -179,7 +179,7 @@ impl Layout<'_> {
             && self.accepts(to, item, Some(from))
     }
 
-    /// In a run, neither site may cross its quota.
+    /// The most weight that may move between two sites. In a run, neither site may cross its quota.
     fn heaviest_move(&self, from: usize, to: usize, in_runs: bool) -> i64 {
         match in_runs {
             true => self.excess[from].min(-self.excess[to]),

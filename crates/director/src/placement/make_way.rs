@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Layout;
 use super::input::Tie;
 
-/// Of those from which something can move. The emptiest are the likeliest to work.
+/// How many sites are tried, of those from which something can move. The emptiest are the likeliest to work.
 const SITES_TRIED: usize = 16;
 
 impl Layout<'_> {

@@ -88,7 +88,7 @@ struct Layout<'a> {
     /// Sites that have given up a replica that was in place. A copy to one would only make up for that.
     givers: BTreeSet<usize>,
     bytes: Vec<u64>,
-    /// As they will be after the moves so far, and each site's index among them.
+    /// The disks as they will be after the moves so far, and each site's index among them.
     disks: Vec<Option<DiskSpace>>,
     disk_of: Vec<usize>,
     quota: Vec<i64>,

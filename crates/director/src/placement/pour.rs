@@ -140,8 +140,8 @@ impl Layout<'_> {
         Faults { overfills: set.into_iter().any(overfills), crossings: self.crossings(item, set) }
     }
 
-    /// For `weight` of shards like this one. Of the sites that can take a good part of it, those that keep the copies
-    /// in their zones come first, and then those that keep the cells apart.
+    /// Chooses a new set for `weight` of shards like this one. Of the sites that can take a good part of it, those that
+    /// keep the copies in their zones come first, and then those that keep the cells apart.
     fn new_set(&self, item: usize, weight: i64, cells: &Cells) -> Option<Set> {
         let mut chosen = self.items[item].fixed_sites();
         while chosen.len() < COPIES {
@@ -161,7 +161,7 @@ impl Layout<'_> {
         set_of(chosen)
     }
 
-    /// Of the planned copies that leave their zones, and of all.
+    /// The weight of the planned copies that leave their zones, and that of all planned copies.
     fn crossing_weight(&self) -> (i64, i64) {
         let mut sums = (0, 0);
         for item in self.items.iter().filter(|item| item.live_zones.len() == COPIES) {

@@ -9,7 +9,8 @@ use super::{Layout, primaries};
 
 /// A site's load afterwards, in percent. It is inside what `level` tolerates, so that nothing moves back.
 pub(super) const ALLOWED_PERCENT: RangeInclusive<i64> = 62..=113;
-/// To relieve a site that would hold up the drain. `level` tolerates this until the members change again.
+/// The wider range that is allowed to relieve a site that would hold up the drain. `level` tolerates this until the
+/// members change again.
 const ALLOWED_IN_NEED_PERCENT: RangeInclusive<i64> = 52..=128;
 
 pub(crate) struct Reassignment<'a>(Layout<'a>, Cells);
@@ -33,7 +34,7 @@ impl<'a> Reassignment<'a> {
         self.0.catalog.has(set)
     }
 
-    /// Those in use that have all of these sites.
+    /// The sets in use that have all of these sites.
     pub fn sets_with(&self, sites: &[usize]) -> Vec<Set> {
         self.0.catalog.with(sites).collect()
     }

@@ -12,7 +12,7 @@ use super::{Layout, percent};
 
 /// How far under its quota a site goes, in percent, so that few sets are split to fill another.
 const LEAST_LEFT_PERCENT: i64 = 94;
-/// The same, so that a set goes altogether.
+/// How far under its quota a site goes, in percent, if a set then goes altogether.
 const LEAST_LEFT_BY_A_STRAY_PERCENT: i64 = 88;
 
 impl Layout<'_> {

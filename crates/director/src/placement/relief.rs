@@ -13,11 +13,11 @@ use super::reassign::ALLOWED_PERCENT;
 use super::scale::Scale;
 use super::{Layout, percent, primaries};
 
-/// In one plan, so that a load which is about to end costs few copies.
+/// The most swaps in one plan, so that a load which is about to end costs few copies.
 const MOST_SWAPS: usize = 8;
 /// A trial weighs every shard, and the leader answers nobody meanwhile. So a plan weighs about this many in all.
 const WEIGHED_SHARDS: usize = 100_000;
-/// Of a busy site's shards, the costliest are tried, each in the idlest sets.
+/// This many of a busy site's costliest shards are tried, each in the idlest sets.
 const TRIED_SHARDS: usize = 6;
 const TRIED_SETS: usize = 3;
 /// A swap must be worth this many percent of the busy site's load.
@@ -52,7 +52,7 @@ impl Weighed {
 }
 
 impl Layout<'_> {
-    /// For a layout with every replica in place.
+    /// Swaps shards away from the busy ones among these sites. Every replica must be in place.
     pub(super) fn relieve(&mut self, sites: &[usize]) {
         self.limit = Limit::Admit;
         let (mut trials, mut now) = (0..WEIGHED_SHARDS / self.items.len().max(1), self.weigh_requests());
@@ -88,7 +88,7 @@ impl Layout<'_> {
         items.get(rank).copied()
     }
 
-    /// In the idlest sets that lack the site, the coldest items that could swap with this one.
+    /// The coldest items that could swap with this one, in the idlest sets that lack the site.
     fn partners(&self, hot: usize, site: usize, now: &Weighed) -> impl Iterator<Item = usize> + use<> {
         let cost = |item: usize| now.scale.leading[item] + now.scale.holding[item];
         let mut coldest = BTreeMap::new();

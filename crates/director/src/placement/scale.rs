@@ -8,14 +8,14 @@ use super::input::{Item, Site};
 const FEWEST_REQUESTS: u64 = 30;
 /// A site is busy once its load is this many percent over the mean.
 const BUSY_PERCENT: u64 = 15;
-/// And at least this much over it, which is about 100 small reads a second.
+/// A busy site must also be at least this much over the mean, which is about 100 small reads a second.
 const NOTABLE_LOAD: u64 = 2000;
 
 pub(crate) fn is_idle(sites: &[Site], requests: u64) -> bool {
     requests < FEWEST_REQUESTS * takers(sites)
 }
 
-/// The busiest first, with the primaries that they have now.
+/// The busy sites, the busiest first, judged by the primaries that they have now.
 pub(crate) fn busy_sites(sites: &[Site], items: &[Item]) -> Vec<usize> {
     let scale = Scale::new(sites, items);
     scale.busy(&scale.loads(items.iter().map(|item| item.incumbents.first().copied())))

@@ -11,7 +11,7 @@ use super::{Layout, percent};
 
 /// A site's load, in percent of its quota, outside which a set is opened for it while there are sets to spare.
 const WANTED_PERCENT: RangeInclusive<i64> = 94..=103;
-/// The same when there are none. It is well inside what `level` tolerates.
+/// The range outside which a set is opened when there are none to spare. It is well inside what `level` tolerates.
 pub(super) const NEEDED_PERCENT: RangeInclusive<i64> = 80..=110;
 
 /// How many times as much a new set must gain if it joins two cells, or takes copies out of their zone.

@@ -53,12 +53,12 @@ impl Scan {
     }
 }
 
-/// In the file's order.
+/// The frames that were found, in the file's order.
 #[derive(Default)]
 struct Found {
     frames: Vec<Frame>,
     trailers: Vec<Frame>,
-    /// Those of which only the header is sound.
+    /// The frames of which only the header is sound.
     broken: Vec<Frame>,
     synced: u64,
 }

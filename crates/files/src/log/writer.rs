@@ -81,7 +81,7 @@ impl Writer {
         Ok(header)
     }
 
-    /// The same for frames that have their headers. If several share a sync, a torn write can pass for damage.
+    /// Appends frames that already have their headers. If several share a sync, a torn write can pass for damage.
     pub fn append_frames(&mut self, last: u64, parts: &[&[u8]]) -> io::Result<()> {
         let Tail { end, is_ahead, ref open_block, .. } = self.tail;
         // A block that ends up in its second place wastes the first, so it goes there only if it is likely to come back.
@@ -133,7 +133,7 @@ impl Writer {
         Ok(end)
     }
 
-    /// Returns where they end.
+    /// Writes the parts, padded to whole blocks. Returns where they end.
     fn write_blocks(&mut self, mut offset: u64, parts: &[&[u8]]) -> io::Result<u64> {
         self.piece.clear();
         for mut part in parts.iter().copied() {

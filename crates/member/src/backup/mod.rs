@@ -33,7 +33,7 @@ pub struct Backups {
     keeping: RefCell<keeping::Keeping>,
     restores: RefCell<restore::Restores>,
     pins: RefCell<HashMap<u64, (Pin, trees::Tree)>>,
-    /// As of the last heartbeat.
+    /// The disk's space, as of the last heartbeat.
     disk: Cell<Option<DiskSpace>>,
 }
 

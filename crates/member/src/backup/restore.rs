@@ -134,7 +134,7 @@ fn entries(rows: Vec<Row>) -> Vec<Vec<Row>> {
     entries
 }
 
-/// Like a drain, it stops well before the other clusters on its disks would have writes refused.
+/// Like a drain, a restore stops well before the other clusters on its disks would have writes refused.
 fn check_may_load(member: &Member, shard: ShardId) -> Result<()> {
     if member.backups.restores.borrow().is_paused {
         return Err(failed("the cluster is paused"));

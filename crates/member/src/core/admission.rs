@@ -38,22 +38,22 @@ const SMALL_REQUEST_BYTES: usize = 16 << 10;
 /// How often both are halved for writes, when flushes or compactions are as far behind as they may get. Slower syncs alone
 /// would not slow writers who have megabytes on the way.
 const BUSY_HALVINGS: f64 = 12.0;
-/// For a link's waiting requests, and again for its unsent answers.
+/// The limit for a link's waiting requests, and again for its unsent answers.
 const LINK_BYTES: usize = 8 << 20;
 /// Links are many, so past this many in all of them no large request is read.
 const WAITING_BYTES: usize = 12 << 20;
-/// For all links' unsent answers. A link that is stuck with the largest reply leaves room for some values.
+/// The limit for all links' unsent answers. A link that is stuck with the largest reply leaves room for some values.
 const UNSENT_BYTES: usize = 88 << 20;
 /// A reply of this size needs none of that.
 const FREE_REPLY_BYTES: usize = 256 << 10;
 /// Whatever it waits for, a request is given back after this, which is more than any write's lifetime.
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
-/// So many are made side by side, and end together.
+/// This many reads are made side by side, and end together.
 const FEW_READS: usize = 16;
 /// A request that can't end with this much of earlier reads begins again. It is more than any reply's values.
 const KEPT_READ_BYTES: usize = 80 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 128;
-/// So that a long line doesn't hold up heartbeats.
+/// A batch starts at most this many requests, so that a long line doesn't hold up heartbeats.
 const STARTS_IN_A_BATCH: usize = 1024;
 /// So many requests of a line have their keys read beside the first's.
 const READ_AHEAD: usize = 1024;
@@ -70,13 +70,13 @@ pub(super) struct Admission<C> {
     pub unread_for: Duration,
     started: Slab<Started>,
     started_bytes: usize,
-    /// The part of those that is values read.
+    /// The part of `started_bytes` that is values read.
     read_bytes: usize,
     started_bytes_of: FxHashMap<Option<ShardId>, usize>,
     links: FxHashMap<LinkId, Link>,
-    /// Of the requests that wait for room for their replies, when the oldest came to its gateway, and how much it wants.
+    /// The oldest request that waits for room for its reply: when it came to its gateway, and how much it wants.
     first_for_room: Option<(Time, usize)>,
-    /// Of all links.
+    /// The bytes of all links' unsent answers.
     unsent_bytes: usize,
     lines: FxHashMap<(LinkId, u16), VecDeque<Waiting<C>>>,
     /// Each line once. The one that has waited longest for a start is first.
@@ -118,7 +118,7 @@ struct Started {
     wanted_room: usize,
     arrival: u64,
     queued: Duration,
-    /// Before it arrived.
+    /// How old the request was when it arrived.
     age: Duration,
     /// Kept only until it is known whether it is handed back at once.
     reads: Vec<PendingRead>,

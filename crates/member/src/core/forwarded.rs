@@ -47,7 +47,7 @@ pub trait Command: Operation {
     fn needs_room(&self, _keys: &mut dyn Keys) -> Result<bool, ReadError> {
         Ok(true)
     }
-    /// As the client is to get it.
+    /// Encodes a reply as the client is to get it.
     fn encode(&self, reply: Self::Reply) -> Bytes;
     /// About how long that will be, if it may be long.
     fn reply_bytes(_reply: &Self::Reply) -> usize {
@@ -122,16 +122,16 @@ pub struct Forwarded<C> {
     pub(super) lacks_room: bool,
     pub(super) is_shard_full: bool,
     pub(super) clock: Clock,
-    /// With a longer reply it has no effect, and is handed back as if it needed the disk.
+    /// If the reply is longer than this, the request has no effect, and is handed back as if it needed the disk.
     pub(super) reply_room: usize,
     /// The length of such a reply.
     pub(super) wanted_room: Cell<usize>,
 }
 
-/// Of one run.
+/// The result of one run.
 struct Run {
     dedup_record: DedupRecord,
-    /// That of a preview, unless it is that of the reply's bytes.
+    /// The digest of a preview, unless it is that of the reply's bytes.
     digest: Option<u64>,
 }
 

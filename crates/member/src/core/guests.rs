@@ -44,7 +44,7 @@ impl Guest {
 }
 
 impl<S: MemberStore, C: Command> Core<S, C> {
-    /// As [`Self::take`], for a guest that has these rights now.
+    /// Like [`Self::take`], for a guest that has these rights now.
     pub fn take_from_guest(
         &mut self,
         link: LinkId,

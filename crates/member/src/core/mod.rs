@@ -240,7 +240,8 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         })
     }
 
-    /// While a primary is up, only it reports its shard more than once in a session, since it knows best.
+    /// The commits to report. While a primary is up, only it reports its shard more than once in a session, since it
+    /// knows best.
     fn changed_commits(&mut self) -> Vec<(ShardId, EntryId)> {
         let known = self.node.known_commits(self.reported_commits.is_none());
         let reported = self.reported_commits.replace(known.clone()).unwrap_or_default();
@@ -293,7 +294,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         sizes
     }
 
-    /// As of the last heartbeat.
+    /// The size of the member's shards, as of the last heartbeat.
     pub fn data_bytes(&self) -> u64 {
         self.reported_sizes.values().map(|size| size.bytes).sum()
     }
@@ -396,7 +397,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         self.flush_while(outputs, || true);
     }
 
-    /// The same with a real clock. Once the time is up, the waiting requests start in a later batch.
+    /// Like [`Self::flush`], but with a real clock. Once the time is up, the waiting requests start in a later batch.
     pub fn flush_while(&mut self, outputs: &mut Outputs, has_time: impl Fn() -> bool) {
         let now = self.node.now();
         self.admission.clock.set(now);
@@ -436,7 +437,7 @@ impl<S, C: Command> Deref for Core<S, C> {
     }
 }
 
-/// For the time, peers' messages and copies, which pass straight to the node.
+/// The time, peers' messages and copies pass straight to the node.
 impl<S, C: Command> DerefMut for Core<S, C> {
     fn deref_mut(&mut self) -> &mut Self::Target {
         &mut self.node

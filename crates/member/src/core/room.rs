@@ -31,7 +31,7 @@ impl Rooms {
         self.shards.get(&shard) >= Some(&Room::Outsized)
     }
 
-    /// For a write that may add `bytes`, which are counted if it passes.
+    /// Whether a write that may add `bytes` is refused. The bytes are counted if it passes.
     pub fn refuses(&mut self, shard: ShardId, slot: u16, bytes: usize) -> bool {
         match self.shards.get(&shard) {
             None | Some(Room::Little) => false,

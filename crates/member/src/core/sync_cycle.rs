@@ -14,7 +14,7 @@ use std::time::Duration;
 use ebb_net::batching::{Batching, SHORTEST_TURN};
 use ebb_protocol::Time;
 
-/// So a busy disk gets about 12,000 syncs a second, however many logs share it.
+/// With this, a busy disk gets about 12,000 syncs a second, however many logs share it.
 const CYCLE_PER_LOG: Duration = Duration::from_micros(80);
 const LONGEST_CYCLE: Duration = Duration::from_millis(7);
 /// A write crosses the loop three times, and the log once.

@@ -5,9 +5,9 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use ebb_replication::TICK;
 
-/// For a member that is seldom woken otherwise, such as one that only waits for a copy.
+/// The gap for a member that is seldom woken otherwise, such as one that only waits for a copy.
 const QUIET_GAP: Duration = Duration::from_millis(150);
-/// On an overloaded host, resending on time would only add to the load.
+/// The gap grows with a tick's lateness, since on an overloaded host resending on time would only add to the load.
 const GAP_PER_LATENESS: u32 = 4;
 const LONGEST_GAP: Duration = Duration::from_millis(400);
 
@@ -18,7 +18,7 @@ pub(super) struct Ticker {
     gap: Duration,
     /// Batches since the last tick.
     batches: u32,
-    /// Of the tick in this batch, if it had one.
+    /// How late the tick in this batch was, if it had one.
     late: Option<Duration>,
 }
 

@@ -20,9 +20,9 @@ const LEAST_STEP: Duration = Duration::from_millis(100);
 #[derive(Serialize, Deserialize)]
 pub struct SyncedTables {
     folder: (u64, u64),
-    /// By the file system's clock.
+    /// Tables that last changed before this time, by the file system's clock, are synced.
     changed_before: Duration,
-    /// By the time of day, which would make new files look old if it were set back.
+    /// When the machine booted, by the time of day. New files would look old if that were set back.
     booted_at: Duration,
 }
 
@@ -37,7 +37,7 @@ fn clock() -> (Duration, Duration) {
 }
 
 impl SyncedTables {
-    /// For the process that holds this folder of tables, once it has synced what it found.
+    /// The note for the process that holds this folder of tables, once it has synced what it found.
     pub fn of(folder: &Metadata) -> Self {
         let (now, booted_at) = clock();
         let changed_before = changed_at(folder).unwrap_or_default().min(now).saturating_sub(LEAST_STEP);

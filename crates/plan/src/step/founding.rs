@@ -98,7 +98,7 @@ fn may_go_on(world: &World, answers: &Answers, lineage: Lineage) -> bool {
     current().any(|answer| answer.has_leader) || !voters.is_empty() && voters.iter().all(may_vote)
 }
 
-/// It can't be asked to found a cluster again. As a seed it has a rule of its own for going on.
+/// Such a member can't be asked to found a cluster again. As a seed it has a rule of its own for going on.
 fn runs_an_earlier_release(member: &Member) -> bool {
     let version = member.pod.and_then(|pod| pod.status.version.as_deref());
     version.is_some_and(|version| version_numbers(version) < version_numbers(format::build().version))

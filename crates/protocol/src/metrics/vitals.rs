@@ -17,7 +17,7 @@ pub struct Reading {
     pub vitals: Option<Vitals>,
 }
 
-/// It has a frame of its own, after the metrics. Release 0.5.0 neither sends nor reads it.
+/// The vitals have a frame of their own, after the metrics. Release 0.5.0 neither sends nor reads it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Vitals {
@@ -36,9 +36,9 @@ pub struct Vitals {
 #[serde(default)]
 pub struct ProcessUsage {
     pub pid: u32,
-    /// By the machine's monotonic clock.
+    /// When this was measured, by the machine's monotonic clock.
     pub at_micros: u64,
-    /// Of all its threads.
+    /// The processor time of all its threads.
     pub processor_micros: u64,
     pub resident_bytes: u64,
     /// How many it may run on.
@@ -62,7 +62,7 @@ pub struct StoreVitals {
     /// Lookups of keys that were answered from memory, and those that had to read the disk.
     pub cache_hits: u64,
     pub cache_misses: u64,
-    /// Those that are due, and have yet to start.
+    /// The compactions that are due, and have yet to start.
     pub compactions_owed: u64,
     /// Overwritten and deleted values that compactions have yet to free.
     pub garbage_bytes: u64,

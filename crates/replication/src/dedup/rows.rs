@@ -7,11 +7,11 @@ use serde::{Deserialize, Serialize};
 
 /// A slot's list of sessions is cut into pages, so that a change rewrites little of it.
 pub const PAGE_SEATS: usize = 64;
-/// In a key, in place of a seat.
+/// A list's key has this byte in place of a seat.
 const LIST: u8 = u8::MAX;
 /// Marks the first of two bytes that name a seat beyond the first page.
 const FAR_SEAT: u16 = 1 << 15;
-/// The same for such a seat's renewal.
+/// These bits mark the key of a far seat's renewal.
 const RENEWAL: u16 = FAR_SEAT | 1 << 14;
 /// The reply to most writes, which is stored as one bit.
 pub const OK: &[u8] = b"+OK\r\n";
@@ -28,7 +28,7 @@ enum StoredPage {
 pub struct Page {
     /// Above the generation of every session that had lost its seat when the page was written.
     pub floor: u64,
-    /// Each with whether its dedup records may be bulky.
+    /// Each seat's session, with whether its dedup records may be bulky.
     pub seats: Vec<(Session, bool)>,
     #[serde(skip)]
     pub is_restarted: bool,

@@ -60,7 +60,7 @@ impl<S: Store, O: Operation> Node<S, O> {
         (confirmed, is_open)
     }
 
-    /// For a shard that it leads, with the epoch in which [`Self::restore`] may go on from there.
+    /// How far a shard that this member leads is restored, with the epoch in which [`Self::restore`] may go on from there.
     pub fn restored(&mut self, shard: ShardId) -> Option<(EpochNumber, Restored)> {
         let leader = self.shards.all.get(&shard)?.serving_leader()?;
         Some((leader.term.epoch, leader.restored(&mut self.local)?))

@@ -32,7 +32,7 @@ pub(super) struct Fences {
 struct Fence {
     /// The last arrival among the writes that have run, and its session's id.
     last: (u64, u64),
-    /// The same among those of other sessions.
+    /// The last arrival among the writes of other sessions.
     last_of_others: u64,
     claims: Vec<Claim>,
 }

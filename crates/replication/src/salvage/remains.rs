@@ -16,7 +16,8 @@ use ebb_protocol::value::Value;
 /// All start at one place.
 #[derive(Default)]
 pub(super) struct Remains {
-    /// Of those who have given all that they can: an older tree's rows, or those that lookups find in a hole.
+    /// The last answer of each holder that has given all that it can: an older tree's rows, or those that lookups find
+    /// in a hole.
     pub rests: BTreeMap<MemberId, Option<RowPage>>,
     /// Each once, though it may be sent again.
     layers: BTreeMap<(MemberId, [u64; 3]), Layer>,

@@ -56,7 +56,8 @@ impl<O: Operation> Shard<O> {
             && local.routing.peer(local.me).is_some_and(|me| !me.leaving)
     }
 
-    /// It is spare once 3 others are full, unless a later epoch has asked for it meanwhile. A leaver keeps all.
+    /// Whether the copy is spare, which it is once 3 others are full, unless a later epoch has asked for it meanwhile.
+    /// A leaver keeps all.
     fn has_spare_copy<S: Store>(&mut self, local: &mut Local<S, O::Reply>) -> bool {
         let unneeded_since = self.awaits_backup_since.take().unwrap_or(local.now);
         let Some(active) = &self.record.active else { return false };
@@ -84,7 +85,8 @@ impl<O: Operation> Shard<O> {
         is_staying
     }
 
-    /// They are spare once a later epoch has 3 full copies, none of them on the disk that was damaged.
+    /// Whether the fragments are spare, which they are once a later epoch has 3 full copies, none of them on the disk
+    /// that was damaged.
     fn has_spare_fragments<S: Store>(&self, local: &Local<S, O::Reply>) -> bool {
         let newest = local.store.fragments().logs(self.id).iter().map(|log| log.last().epoch).max();
         self.record.is_settled()
@@ -98,7 +100,7 @@ impl<O: Operation> Shard<O> {
 pub(super) struct RollCall {
     pub term: Term,
     asked: Option<Time>,
-    /// Those whose last answer showed a sound copy.
+    /// The replicas whose last answer showed a sound copy.
     sound: BTreeMap<MemberId, (BootId, Time)>,
 }
 

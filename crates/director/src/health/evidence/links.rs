@@ -56,7 +56,7 @@ impl Evidence {
         self.slow_zones = zones.into_iter().filter_map(slow).collect();
     }
 
-    /// Those in which most members are slow to reach from everywhere, be that a fault or distance.
+    /// The zones in which most members are slow to reach from everywhere, be that a fault or distance.
     pub fn slow_zones(&self) -> impl Iterator<Item = (usize, Slowness)> {
         let lasting =
             self.slow_zones.iter().filter(|(_, (since, _))| self.reviewed_at >= *since + 2 * SCORE_MARGIN);
@@ -89,7 +89,7 @@ impl Evidence {
         self.bad_links.iter().map(|(ends, (_, slowness))| (*ends, *slowness))
     }
 
-    /// From what an earlier leader found, since a new one would take a slow zone for a distant one.
+    /// Notes the usual round trip that an earlier leader found, since a new one would take a slow zone for a distant one.
     pub fn note_distance(&mut self, member: MemberId, usual: Duration) {
         self.told_distances.insert(member, usual);
     }
@@ -130,7 +130,8 @@ impl Evidence {
         slow
     }
 
-    /// It needs no comparison with the cluster, in which several slow members make every member's trouble large.
+    /// The end of a link whose quickest link is far slower than the other end's. This needs no comparison with the
+    /// cluster, in which several slow members make every member's trouble large.
     fn end_with_no_quick_link(&self, mut ends: [MemberId; 2]) -> Option<MemberId> {
         ends.sort_by_key(|end| self.members[end].quickest_link);
         let [quick, slow] = ends.map(|end| &self.members[&end]);
@@ -138,8 +139,8 @@ impl Evidence {
             .then_some(ends[1])
     }
 
-    /// Those whose links are each slow more often than the median member's. On a network that is bad all over, the
-    /// member with the most links would otherwise be blamed for every one of them.
+    /// The members whose links are each slow more often than the median member's. On a network that is bad all over,
+    /// the member with the most links would otherwise be blamed for every one of them.
     fn unusually_troubled(&self) -> BTreeSet<MemberId> {
         let troubles = self.link_troubles();
         let usual =

@@ -28,14 +28,14 @@ pub(super) struct Evidence {
     reviewed_at: Time,
     /// The median member's.
     usual_sync: Duration,
-    /// Those whose waits stood out at the last review, and whose scores are well above the others'.
+    /// The members whose waits stood out at the last review, and whose scores are well above the others'.
     slow: BTreeMap<MemberId, Finding>,
-    /// Each with since when.
+    /// Each slow zone, with since when it has been slow.
     slow_zones: BTreeMap<usize, (Time, Slowness)>,
     told_distances: BTreeMap<MemberId, Duration>,
     /// How long, lately, each link has been slow.
     link_scores: BTreeMap<[MemberId; 2], Duration>,
-    /// Each with until when it counts. One that is avoided is no longer timed.
+    /// Each bad link, with until when it counts as bad. A link that is avoided is no longer timed.
     bad_links: BTreeMap<[MemberId; 2], (Time, Slowness)>,
 }
 
@@ -52,7 +52,7 @@ pub(super) struct Finding {
 #[derive(Default)]
 struct Record {
     disk: Option<Reading>,
-    /// As a primary, for each follower.
+    /// The member's waits as a primary, for each follower.
     links: BTreeMap<MemberId, Reading>,
     syncing_for: Duration,
     reported_at: Option<Time>,
@@ -290,7 +290,7 @@ impl Evidence {
         self.members.get(&member).is_some_and(|record| record.logged.saturates())
     }
 
-    /// For the log.
+    /// The member's traffic, for log messages.
     pub fn mib_per_second(&self, member: MemberId) -> u64 {
         self.members.get(&member).map_or(0, |record| record.traffic.0 as u64 >> 20)
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use ebb_protocol::copy::BulkUse;
 use serde::{Deserialize, Serialize};
 
-/// In bytes a second, like the next. Nearly any rented disk takes this.
+/// The first ceiling, in bytes a second like the next rate. Nearly any rented disk takes this.
 const FIRST_CEILING: f64 = 120e6;
 const LOWEST_RATE: f64 = 4e6;
 /// A step up, in parts of the rate. A step past a cap stalls the disk for that part of the time.
