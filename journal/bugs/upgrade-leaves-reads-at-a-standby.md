@@ -11,6 +11,6 @@ One that has written stays, so nobody who merely stayed at a former gateway is m
 
 **Cost.** A client that only reads, and has stayed at a former gateway, is sent to its own after an upgrade.
 
-**What is left.** A pool's standby connection from 0.4.0 is still served if a neighbour with its address and library writes at that standby. Redirecting it could double the neighbour's pipelines. An ignored test provokes it, and [both attempts](../fences.md#open-bugs) are recorded.
+**What is left.** A pool's standby connection from 0.4.0 is still served if a neighbour with its address and library writes at that standby. Redirecting it could double the neighbour's pipelines. An ignored test provokes it, and [both attempts](../fences.md#a-pool-reads-at-a-standby) are recorded.
 
 **Test.** The script of this name now makes such connections itself, since 0.4.0 can't run beside this release. All three were served before, and none after. In CI, `an_inherited_connection_that_has_only_read_may_be_to_a_standby`.
