@@ -79,7 +79,7 @@ pub enum Fault {
         #[arg(long = "in", value_enum, default_value_t)]
         kind: FileKind,
     },
-    /// Restart members without their marks, as a reboot of the machine would
+    /// Restart members without their high-water marks, as a reboot of the machine would
     DropMarks(Targets),
     /// Restart members with a configuration that is not in their spec
     Drift {

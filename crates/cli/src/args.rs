@@ -53,9 +53,9 @@ pub enum Action {
     Backup(crate::backup::Backup),
     /// Make a new cluster from a backup, as of one instant
     Restore(crate::backup::RestoreOptions),
-    /// Write a cluster's keys, as of one instant, as SET commands
+    /// Write a cluster's keys, as of one instant, as Redis commands
     Export(crate::export::Options),
-    /// Load an export, or the strings of a Redis or Valkey server
+    /// Load an export, or the keys of a Redis or Valkey server
     Import(crate::import::Options),
     /// Put load on a cluster, check every answer, and read back every acknowledged write
     Bench(crate::bench::Options),

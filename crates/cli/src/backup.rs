@@ -55,7 +55,7 @@ pub struct RestoreOptions {
     /// s3://BUCKET/PREFIX or file:///FOLDER
     #[arg(long, value_name = "URL")]
     from: String,
-    /// Such as 2027-01-08T14:30:00Z. The data is that of the last cut at or before it [default: the latest]
+    /// Such as 2027-01-08T14:30:00Z. The data is that of the last snapshot at or before it [default: the latest]
     #[arg(long, value_name = "TIME")]
     at: Option<Timestamp>,
     /// [default: as many as the cluster that was backed up]

@@ -12,7 +12,7 @@ use super::Installation;
 pub struct ConnectOptions {
     /// The orchestrator, as https://HOST:PORT
     pub url: String,
-    /// A copy of the file `token` in the orchestrator's home
+    /// What `ebb token create` printed, or a copy of the file `token` in the orchestrator's home
     #[arg(long, value_name = "FILE")]
     pub token_file: PathBuf,
 }
