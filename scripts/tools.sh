@@ -28,7 +28,7 @@ debian() {
   "${root[@]}" apt-get install -qq --no-install-recommends "$1" >/dev/null
 }
 
-need redis-server redis-server redis-server
+need redis-server redis-server=8.8 redis-server
 need kubectl kubernetes-client kubernetes-client
 need chromium - chromium
 need npm nodejs npm
@@ -60,13 +60,15 @@ for program in prometheus promtool prometheus-redis-exporter; do
   )
 done
 
+# Pinned, since a new release could bring a new lint or new habits. Delete target/tools after changing a version.
 if [ ! -e "$tools/python/installed" ]; then
   python3 -c 'import ensurepip' 2>/dev/null || debian python3-venv
   python3 -m venv "$tools/python"
-  "$tools/python/bin/pip" install --quiet --disable-pip-version-check redis valkey-glide ruff mypy
+  "$tools/python/bin/pip" install --quiet --disable-pip-version-check \
+    redis==8.2.1 valkey-glide==2.7.0 ruff==0.17.9 mypy==2.5.0
   touch "$tools/python/installed"
 fi
-[ -d "$NODE_PATH/redis" ] || npm install --silent --prefix "$tools/node" ioredis redis
+[ -d "$NODE_PATH/redis" ] || npm install --silent --prefix "$tools/node" --save-exact ioredis@6.2.0 redis@6.4.0
 
 # The pinned libraries of regressions/applications, apart from the others.
 pins=(regressions/applications/{requirements.txt,package.json})
