@@ -45,7 +45,8 @@ async fn run_errands(contacts: Arc<Contacts>) {
     loop {
         let Errands { letters, barriers, must_spread } = contacts.post.next_errands().await;
         if must_spread {
-            contacts.asked.send_modify(|it| it.spreads = it.spreads.max(it.spread + 1));
+            // A spread that isn't yet counted as ended may have chosen its clients long ago, so it won't do.
+            contacts.asked.send_modify(|it| it.spreads += 1);
         }
         if !barriers.is_empty() {
             contacts.loops.in_use().for_each(|id| contacts.loops.tell(id, Event::Barriers(barriers.clone())));
