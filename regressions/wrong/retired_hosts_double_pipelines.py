@@ -23,7 +23,7 @@ async def count(url, name, library, is_atomic):
         try:
             replies = pipeline.execute() if library is redis else await pipeline.execute()
         except Exception as error:
-            errors[name, repr(error)[:90]] += 1
+            errors[name, f"{error!r} {error}"[:200]] += 1
             continue
         for key, reply in zip(keys, replies, strict=True):
             wrong.extend([(key, counts[key] + 1, reply)] * (reply != counts[key] + 1))
