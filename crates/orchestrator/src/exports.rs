@@ -103,7 +103,7 @@ async fn next_page(members: &mut Vec<Connection>, ask: &Ask) -> Result<Option<St
         match answer.map_err(|_| Error::failed("a member doesn't answer"))? {
             Ok(Answer::Done) => drop(members.pop()),
             Ok(Answer::Rows(rows)) => return Ok(Some(BASE64_STANDARD.encode(rows))),
-            Ok(_) => return Err(crate::service::unexpected_reply()),
+            Ok(_) => return Err(crate::observer::unexpected_reply()),
             Err(error) => return Err(Error::failed(error.to_string())),
         }
     }

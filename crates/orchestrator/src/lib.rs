@@ -19,7 +19,7 @@ mod observer;
 mod probe;
 mod process;
 mod progress;
-pub mod recovery;
+mod recovery;
 mod relay;
 pub mod replica;
 mod review;

@@ -20,6 +20,7 @@ use ebb_protocol::{
 };
 use ebb_tls::Keyring;
 
+use ebb_recovery::{Plan, survey_with_logs};
 use futures::future::{join, join_all};
 use tokio::{
     sync::Semaphore,
@@ -31,7 +32,6 @@ use crate::{
     feed::Feed,
     lookup,
     probe::{self, Account},
-    recovery::{Plan, survey_with_logs},
 };
 
 /// After this the coordinators count as silent.
@@ -141,6 +141,10 @@ pub fn answered(cluster: &str, reply: Result<AdminReply, AdminError>) -> Result<
             Err(Error::failed(format!("{cluster} can't be asked: {error}; see `ebb status {cluster}`")))
         }
     }
+}
+
+pub fn unexpected_reply() -> Error {
+    Error::failed("the coordinators gave the wrong kind of reply; do they run the same version of ebb?")
 }
 
 impl Observer {

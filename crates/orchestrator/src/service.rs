@@ -26,7 +26,7 @@ use crate::{
     issuer::Issuer,
     last_look,
     lookup::{self, in_member_order, is_attended},
-    observer::{Haste, Observer},
+    observer::{Haste, Observer, unexpected_reply},
     relay::Relay,
     traffic::{Examinations, History, Inquiries},
     watchdog::OperatorProgress,
@@ -553,8 +553,4 @@ fn clusters_to_pause(objects: &Objects, command: &Command) -> BTreeSet<String> {
     };
     let runs = |name: &String| lookup::running_cluster(objects, name).is_ok_and(|it| it.state.initialised);
     names.into_iter().filter(runs).collect()
-}
-
-pub fn unexpected_reply() -> Error {
-    Error::failed("the coordinators gave the wrong kind of reply; do they run the same version of ebb?")
 }

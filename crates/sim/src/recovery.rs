@@ -12,13 +12,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use ebb_api::{Command, Snapshot};
 use ebb_coordinator::quorum::DirectCall;
-use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan, QuorumRestart};
 use ebb_protocol::admin::{AdminRequest, Standing};
 use ebb_protocol::map::ShardRecord;
 use ebb_protocol::recovery::{Impasses, SETTLE_WITHIN};
 use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::{ReplicaState, Store};
 use ebb_protocol::{MemberId, ShardId, Time};
+use ebb_recovery::{Answer, Answers, GivenUp, Plan, QuorumRestart};
 use tracing::info;
 
 pub use self::both_sides::both_sides;

@@ -6,11 +6,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use ebb_orchestrator::recovery::Plan;
 use ebb_protocol::log::{LogShape, Position};
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{Place, Ranks, ReplicaState, Store, end_rank};
 use ebb_protocol::{MemberId, ShardId};
+use ebb_recovery::Plan;
 use ebb_storage::MemoryDisk;
 use tracing::info;
 

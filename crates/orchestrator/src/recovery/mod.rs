@@ -2,31 +2,24 @@
 //! is restarted first, and the shards are then planned afresh. While a lease is waited out, the run ends and its caller
 //! starts another, since the members keep the time.
 
-mod copies;
-mod plan;
 mod shown;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ebb_api::words::count;
-use ebb_api::{Command, Error, Recovery, RecoveryRequest, Result, Shown, Snapshot, Volume, member_name};
+use ebb_api::{Command, Error, Recovery, RecoveryRequest, Result, Shown, Snapshot, member_name};
 use ebb_net::admin::{AdminClient, AdminError};
-use ebb_net::lineage::Highest;
-use ebb_net::{Channel, Endpoint, FrameReader};
+use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Refusal};
-use ebb_protocol::lease::Revoked;
-use ebb_protocol::recovery::{SETTLE_WITHIN, Survey};
-use ebb_protocol::{Lineage, MemberId};
-use futures::future::{join, join_all};
+use ebb_protocol::recovery::SETTLE_WITHIN;
+use ebb_recovery::{GivenUp, Plan, QuorumRestart, are_all_copies, revoke, survey, survey_with_logs};
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::copies::are_all_copies;
-pub use self::plan::{Answer, Answers, GivenUp, Plan, QuorumRestart, inventory};
 use crate::{
     core::Author,
-    observer::answered,
-    service::{Service, unexpected_reply},
+    observer::{answered, unexpected_reply},
+    service::Service,
 };
 
 /// For members to register with a new leader, and for retired ones to start.
@@ -168,7 +161,7 @@ impl Run<'_> {
         let stored = self.service.feed.read().objects.shown.get(name).cloned();
         self.shown.iter().chain(&stored).try_for_each(|shown| plan.check_shown(shown))?;
         if let Some(revoked) = plan.to_revoke(&self.given_up).filter(|_| has_leader) {
-            let kept = revoke(&endpoint, &snapshot, &answers, &revoked).await;
+            let kept = revoke(&endpoint, &snapshot, &answers, &revoked, ANSWER_WITHIN).await;
             let left =
                 plan.lease_left(&self.given_up, &kept).ok_or_else(|| plan.cannot_fence(&self.given_up))?;
             if !left.is_zero() {
@@ -262,69 +255,4 @@ impl Run<'_> {
     async fn command(&self, command: Command) -> Result<()> {
         self.service.command(command, self.by.clone(), false).await.map(drop)
     }
-}
-
-/// With no leader, a member counts only if it also says what coordinator's log it has.
-pub async fn survey_with_logs(
-    endpoint: &Endpoint,
-    client: &AdminClient,
-    snapshot: &Snapshot,
-    limit: Duration,
-) -> Answers {
-    let (mut answers, mut logs) = join(survey(endpoint, snapshot, None, limit), client.inspect()).await;
-    answers.retain(|member, _| logs.contains_key(member) || !snapshot.volumes.contains_key(member));
-    answers.iter_mut().for_each(|(member, answer)| answer.log = logs.remove(member).flatten());
-    let holders = answers.iter_mut().filter(|(_, answer)| answer.log.is_some());
-    if let Some((member, best)) = holders.max_by(|(_, one), (_, other)| one.log.cmp(&other.log)) {
-        best.map = client.read_map(*member).await;
-    }
-    answers
-}
-
-/// Asks everyone who has a folder, retired or not, which copies it holds. Each is first told the leader's `lineage`, so
-/// that none whose answer counts goes on to serve for coordinators that were only cut off.
-async fn survey(
-    endpoint: &Endpoint,
-    snapshot: &Snapshot,
-    lineage: Option<Lineage>,
-    limit: Duration,
-) -> Answers {
-    let ask = async |volume: &Volume| {
-        if let Some(lineage) = lineage {
-            let highest = Highest::default();
-            highest.raise(lineage);
-            highest.compare(endpoint.clone(), (volume.member, volume.address?)).await.ok()?;
-        }
-        let (_, stream) = endpoint.dial(volume.member, volume.address?, Channel::Survey).await.ok()?;
-        let mut frames = FrameReader::new(stream);
-        let survey: Survey = frames.next().await.ok()?;
-        let survey = Survey { undated: frames.next().await.unwrap_or_default(), ..survey };
-        Some((volume.member, Answer { survey, log: None, map: None }))
-    };
-    let folders = Vec::from_iter(snapshot.tombstones.iter().chain(snapshot.volumes.values()));
-    let mut asks = Vec::new();
-    for volume in folders {
-        asks.push(timeout(limit, ask(volume)));
-    }
-    join_all(asks).await.into_iter().flatten().flatten().collect()
-}
-
-/// Tells everyone who has answered, and returns for how long each has kept that.
-async fn revoke(
-    endpoint: &Endpoint,
-    snapshot: &Snapshot,
-    answers: &Answers,
-    revoked: &Revoked,
-) -> BTreeMap<MemberId, Duration> {
-    let tell = async |volume: &Volume| {
-        let (_, stream) = endpoint.dial(volume.member, volume.address?, Channel::Revoke).await.ok()?;
-        let (mut reader, mut writer) = endpoint.framed(volume.member, stream);
-        writer.send(revoked).await.ok()?;
-        Some((volume.member, reader.next().await.ok()?))
-    };
-    let mut calls = Vec::new();
-    for volume in snapshot.tombstones.iter().chain(snapshot.volumes.values()) {
-        calls.extend(answers.contains_key(&volume.member).then(|| timeout(ANSWER_WITHIN, tell(volume))));
-    }
-    join_all(calls).await.into_iter().flatten().flatten().collect()
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use ebb_api::{Request, Result, Shown, Status};
 use ebb_protocol::admin::{AdminReply, AdminRequest, Hindrance};
+use ebb_recovery::{Plan, survey, survey_with_logs};
 use tokio::time::timeout;
 
-use super::{Plan, survey, survey_with_logs};
 use crate::Observations;
 use crate::service::Service;
 

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use ebb_net::admin::{LastMap, Survivor};
-use ebb_orchestrator::recovery::{Answer, Answers, GivenUp, Plan};
 use ebb_protocol::admin::{MemberSpec, Standing};
 use ebb_protocol::lease::LEASE_ENDS_WITHIN;
 use ebb_protocol::log::{LogShape, Position};
@@ -11,6 +10,7 @@ use ebb_protocol::map::{Activation, ActiveEpoch, Epoch, Replica, ShardRecord};
 use ebb_protocol::recovery::{Held, Impasse, Impasses, Survey};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::{BootId, DiskId, ShardId};
+use ebb_recovery::{Answer, Answers, GivenUp, Plan};
 
 use super::*;
 
@@ -237,7 +237,7 @@ fn damaged_everywhere() -> (Snapshot, Answers, Impasses) {
     let once_held = Some((1..=6).map(MemberId).collect());
     let shards =
         vec![Impasse { record, reason: String::new(), is_only_damaged: true, has_rival: false, once_held }];
-    let members = ebb_orchestrator::recovery::inventory(&snapshot).members;
+    let members = ebb_recovery::inventory(&snapshot).members;
     let members = members.into_iter().map(|spec| (spec, Standing::Active)).collect();
     (snapshot, answers, Impasses { sharding: Sharding::even(1), members, shards, ..Impasses::default() })
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use ebb_coordinator::quorum::DirectCall;
-use ebb_orchestrator::recovery::inventory;
 use ebb_protocol::MemberId;
+use ebb_recovery::inventory;
 
 use super::Scheme;
 use crate::environment::millis;

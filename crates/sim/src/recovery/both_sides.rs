@@ -8,9 +8,9 @@ use std::collections::BTreeSet;
 
 use ebb_api::Command;
 use ebb_coordinator::quorum::DirectCall;
-use ebb_orchestrator::recovery::{Plan, QuorumRestart};
 use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::{MemberId, Time};
+use ebb_recovery::{Plan, QuorumRestart};
 use tracing::info;
 
 use crate::environment::{Partition, Side, millis};

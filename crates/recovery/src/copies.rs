@@ -1,6 +1,6 @@
 //! Tells a copy of a whole cluster, such as a trial of its files, from a cluster that has lost its coordinators.
 
-use super::Answers;
+use crate::plan::Answers;
 
 /// Whether replicas were found, and none on the disk that the map names. Copied files take a new disk id.
 pub fn are_all_copies(answers: &Answers) -> bool {
@@ -22,8 +22,8 @@ mod tests {
     use ebb_protocol::recovery::{Held, Survey};
     use ebb_protocol::{BootId, DiskId, MemberId, ShardId};
 
-    use super::super::Answer;
     use super::*;
+    use crate::plan::Answer;
 
     /// The map has every replica on a disk with id 0.
     fn answers(disks: [u64; 3], has_data: bool) -> Answers {
