@@ -13,7 +13,7 @@ mod controller;
 mod core;
 mod exports;
 mod feed;
-mod issuer;
+mod identity;
 mod lookup;
 mod observer;
 mod probe;

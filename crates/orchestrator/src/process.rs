@@ -4,12 +4,12 @@ use std::{fs::File, io, path::Path, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ebb_api::{Home, Period, RootKey};
+use ebb_identity::Issuer;
 use ebb_protocol::format::Features;
 
 use crate::{
     Entry, Settings,
     controller::{Controller, is_replicated},
-    issuer::Issuer,
     replica::{Rows, edits_of},
     server::Port,
     store::Store,

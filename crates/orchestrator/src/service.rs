@@ -11,6 +11,7 @@ use ebb_api::{
     LogPosition, Objects, Outcome, PodRow, Preview, ReplicaRow, Reply, Request, Resize, Result, Serial,
     ShardRow, Size, Status, member_name,
 };
+use ebb_identity::Issuer;
 use ebb_protocol::{
     admin::{AdminReply, AdminRequest, Observation, ShardView},
     sharding::Sharding,
@@ -23,7 +24,6 @@ use crate::{
     collector::Collector,
     core::{Author, not_joined, select},
     feed::{Feed, host_of},
-    issuer::Issuer,
     last_look,
     lookup::{self, in_member_order, is_attended},
     observer::{Haste, Observer, unexpected_reply},

@@ -1,6 +1,5 @@
 //! Lets a call in or denies it, and has either written to the audit.
 
-mod last_revocation;
 mod local_gateways;
 mod policy;
 mod ports;
@@ -13,7 +12,6 @@ use ebb_api::{
     AuditOutcome, AuditRow, Caller, Command, Error, ErrorKind, Grant, Need, Outcome, Request, Result,
     Selection, TokenCommand,
 };
-pub use last_revocation::LastRevocation;
 pub use policy::{check, check_right, covers};
 pub use tokens::{Currency, HomeTokens};
 

@@ -1,7 +1,7 @@
 //! Which token a caller has shown, and whether it still counts.
 //!
 //! A store that has just started may be an old one, which lacks a revocation. So until it has read the keepers, a token
-//! can at most look, and that only if the store has the [last revocation](super::LastRevocation) that this machine saw. People
+//! can at most look, and that only if the store has the [last revocation](ebb_identity::LastRevocation) that this machine saw. People
 //! on a control machine need none, and tokens that they make meanwhile can't have been revoked.
 
 use std::collections::BTreeSet;
@@ -112,7 +112,7 @@ impl Service {
     }
 
     pub(super) async fn note_last_revocation(&self) {
-        let last = super::last_revocation::last_in(&self.feed.read().objects);
+        let last = ebb_identity::LastRevocation::last_in(&self.feed.read().objects);
         self.issuer.last_revocation.advance(last, self.currency.is_established()).await;
     }
 

@@ -21,6 +21,7 @@ use ebb_api::{
     ControllerLog, ControllerPlace, ControllerRow, Copied, Error, Home, Link, Login, Result, version_numbers,
 };
 use ebb_consensus::io::Disk;
+use ebb_identity::Issuer;
 use ebb_protocol::{Lineage, lineage};
 use futures::{StreamExt, stream::FuturesUnordered};
 use runner::{Job, Runner};
@@ -30,7 +31,6 @@ use tokio::time::timeout;
 
 use crate::{
     Settings,
-    issuer::Issuer,
     replica::{Amendment, Call, Replica, Rows, SetAsideLog, name_of, not_leader},
     store::{self, Store},
 };

@@ -5,6 +5,7 @@ mod topics;
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Deref,
     sync::{Arc, RwLock, RwLockReadGuard},
 };
 
@@ -94,6 +95,11 @@ impl Feed {
         self.view.read().expect("a panic ends the process")
     }
 
+    /// The same lock, for a reader that may see only the objects.
+    pub fn objects(&self) -> impl Deref<Target = Objects> {
+        ObjectsGuard(self.read())
+    }
+
     pub fn publish(&self, entries: Vec<Entry>) {
         let mut view = self.view.write().expect("a panic ends the process");
         entries.into_iter().for_each(|entry| view.take(entry));
@@ -130,6 +136,16 @@ impl Feed {
             }
             published.changed().await.expect("the feed holds the sender");
         }
+    }
+}
+
+struct ObjectsGuard<'a>(RwLockReadGuard<'a, View>);
+
+impl Deref for ObjectsGuard<'_> {
+    type Target = Objects;
+
+    fn deref(&self) -> &Objects {
+        &self.0.objects
     }
 }
 

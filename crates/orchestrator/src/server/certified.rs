@@ -13,11 +13,12 @@ use axum::{
 use ebb_api::{
     AuditOutcome, CONTROLLER_PATH, Caller, Error, ErrorKind, IDENTITY_PATH, Need, Right, SHARED_TOKEN,
 };
+use ebb_identity::Issuer;
 use ebb_protocol::users::Verifier;
 use ebb_tls::rustls::pki_types::CertificateDer;
 use ebb_tls::{Configs, Holder, Refusal};
 
-use crate::{controller::Controller, issuer::Issuer};
+use crate::controller::Controller;
 
 /// What a connection showed in its handshake.
 pub struct Shown {

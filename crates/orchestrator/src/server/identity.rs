@@ -4,12 +4,12 @@ use std::{net::IpAddr, sync::Arc};
 
 use axum::{Extension, Json, extract::rejection::JsonRejection, response::Response, routing::post};
 use ebb_api::{Caller, CallerRole, Error, IDENTITY_PATH, IdentityCall, Need, Result, validate_name};
+use ebb_identity::{Leader, is_from};
 
 use super::app::App;
 use super::certified::{Applicant, Expired, Shown};
 use super::gate::{Routes, by_body};
 use super::replies::{failure, json, unreadable};
-use crate::issuer::is_from;
 
 pub fn routes() -> Routes {
     Routes::default().route(IDENTITY_PATH, by_body, post(call))
@@ -40,7 +40,7 @@ async fn call(
 }
 
 async fn answer(app: &App, call: IdentityCall, source: IpAddr, is_expired: bool) -> Result<Response> {
-    let (service, issuer) = (&app.service, &app.service.issuer);
+    let (service, issuer) = (&*app.service, &app.service.issuer);
     let sponsor = if let Caller::Bearer(token) = &app.caller { Some(token) } else { None };
     let (host, application, must_be_silent) = match call {
         IdentityCall::Authority => return Ok(json(issuer.shared().authority.trusted())),

@@ -10,6 +10,7 @@ use std::{
 use anyhow::{Context, Result};
 use axum::{Extension, Router, middleware::map_response};
 use ebb_api::CHOSEN_PORTS;
+use ebb_identity::Issuer;
 use ebb_net::{Place, Unauthenticated, open_file_limit};
 use hyper::server::conn::{http1, http2};
 use hyper_util::{
@@ -26,7 +27,6 @@ use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tower_layer::Layer;
 
 use super::{certified::Shown, unsent::Unsent};
-use crate::issuer::Issuer;
 
 /// Its name in a TLS handshake.
 const HTTP2: &[u8] = b"h2";

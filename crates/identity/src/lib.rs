@@ -5,6 +5,7 @@
 
 mod duties;
 mod founding;
+mod last_revocation;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -15,6 +16,9 @@ use std::time::{Duration, Instant};
 use ebb_api::{ControllerList, Credentials, Error, Home, Issued, Objects, Result, SharedIdentity};
 use ebb_protocol::users::Verifier;
 use ebb_tls::{Application, Authority, Holder, Identity, Keyring, Seconds, Trust};
+
+pub use self::duties::Leader;
+pub use self::last_revocation::LastRevocation;
 
 /// A file in the home, which names the installation. It is outside the store, which may go back to before any host.
 const HAD_HOSTS: &str = "had-hosts";
@@ -37,7 +41,7 @@ pub struct Issuer {
     renewed: Mutex<BTreeMap<(u64, Option<String>), Instant>>,
     /// The provisional certificate with which each host has joined, if it had no other.
     pub admitted: Mutex<BTreeMap<String, Verifier>>,
-    pub last_revocation: crate::access::LastRevocation,
+    pub last_revocation: LastRevocation,
     /// The id of the last authority that most controllers were seen to have saved.
     held_by_most: tokio::sync::watch::Sender<u64>,
     /// When the refusal of each host's certificate was last audited.

@@ -3,39 +3,55 @@
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::ops::Deref;
+use std::sync::Arc;
 use std::time::Duration;
 
-use ebb_api::{Error, Link, Objects, Outcome, Request, Result, SHARED_TOKEN, SharedIdentity, words};
+use ebb_api::{Error, Link, Objects, Outcome, Result, SHARED_TOKEN, SharedIdentity, words};
 use ebb_tls::{Seconds, Trust};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Issuer, lock};
-use crate::service::Service;
+use crate::{Issuer, lock};
 
 const ROUND: Duration = Duration::from_secs(1);
 const SAVED_WITHIN: Duration = Duration::from_secs(10);
 const ENDS_WITHIN: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
+/// What the issuer needs of a controller that leads.
+pub trait Leader {
+    /// The stored objects. The result holds a lock, so drop it before any wait.
+    fn objects(&self) -> impl Deref<Target = Objects>;
+
+    /// The time by which the store's objects are dated.
+    fn clock(&self) -> Seconds;
+
+    /// Whether the store is known to lack nothing that an earlier one had.
+    fn is_current(&self) -> bool;
+
+    /// Stores what the hosts are to trust, and so tells them.
+    fn publish_trust(&self, authority: u64, trust: Trust) -> impl Future<Output = Result<()>> + Send;
+}
+
 impl Issuer {
-    /// `others` gives the other controllers, and `leading` this one's service and ballot while it leads.
-    pub async fn keep_current(
+    /// `others` gives the other controllers, and `leading` this one and its ballot while it leads.
+    pub async fn keep_current<L: Leader>(
         &self,
         others: impl Fn() -> Vec<(SocketAddr, Result<Link>)>,
-        leading: impl Fn() -> Option<(std::sync::Arc<Service>, (u64, u64))>,
+        leading: impl Fn() -> Option<(Arc<L>, (u64, u64))>,
     ) -> Infallible {
         let (mut stepped, mut last_error) = (Instant::now(), None);
         loop {
             sleep(ROUND).await;
             let round = async {
                 let are_all_current = self.copy_from(others()).await?;
-                let Some((service, ballot)) = leading() else { return Ok(()) };
+                let Some((leader, ballot)) = leading() else { return Ok(()) };
                 let steps = stepped.elapsed().as_secs() >= Trust::STEP_EVERY;
                 if steps {
                     stepped = Instant::now();
                 }
-                self.lead(&service, ballot, steps, are_all_current).await
+                self.lead(&*leader, ballot, steps, are_all_current).await
             };
             let error = round.await.err();
             if let Some(error) = error.as_ref().filter(|_| error != last_error) {
@@ -84,23 +100,23 @@ impl Issuer {
 
     async fn lead(
         &self,
-        service: &Service,
+        leader: &impl Leader,
         ballot: (u64, u64),
         steps_time: bool,
         are_controllers_current: bool,
     ) -> Result<()> {
-        self.note_format(service).await?;
+        self.note_format(leader).await?;
         let (published, id) = {
-            let objects = &service.feed.read().objects;
+            let objects = &leader.objects();
             (objects.trust(), objects.authority().id)
         };
         self.update(|SharedIdentity { authority, trust, has_had_hosts, is_old_token_revoked, .. }| {
-            *has_had_hosts |= service.feed.read().objects.keepers().is_some();
-            *is_old_token_revoked |= service.feed.read().objects.token(SHARED_TOKEN).is_some();
+            *has_had_hosts |= leader.objects().keepers().is_some();
+            *is_old_token_revoked |= leader.objects().token(SHARED_TOKEN).is_some();
             trust.merge(&published);
             if steps_time {
                 trust.time = trust.time.max(authority.created);
-                trust.time = trust.next_time(service.clock());
+                trust.time = trust.next_time(leader.clock());
             }
             // An earlier leader's key must be saved again before hosts hear of it, or another's could still turn up and win.
             if authority.is_rotating() && id != authority.id && authority.ballot < ballot {
@@ -110,8 +126,8 @@ impl Issuer {
             let is_known = are_controllers_current && id == authority.id;
             if authority.is_rotating()
                 && is_known
-                && self.laggards(&service.feed.read().objects).is_empty()
-                && service.currency.is_established()
+                && self.laggards(&leader.objects()).is_empty()
+                && leader.is_current()
             {
                 tracing::info!("the authority's old key is no longer trusted");
                 *authority = authority.without_old_key();
@@ -125,14 +141,14 @@ impl Issuer {
         let is_held = *self.held_by_most.borrow() == shared.authority.id;
         let authority = if is_held { shared.authority.id } else { id };
         if (&shared.trust, authority) != (&published, id) {
-            service.request(Request::PublishTrust { authority, trust: shared.trust.clone() }).await?;
+            leader.publish_trust(authority, shared.trust.clone()).await?;
         }
         Ok(())
     }
 
     /// Saves a finalized format in the key bundle.
-    pub async fn note_format(&self, service: &Service) -> Result<()> {
-        let format = service.feed.read().objects.upgrade().map_or(0, |it| it.format);
+    pub async fn note_format(&self, leader: &impl Leader) -> Result<()> {
+        let format = leader.objects().upgrade().map_or(0, |it| it.format);
         if format <= self.shared().authority.first_format {
             return Ok(());
         }
@@ -150,11 +166,11 @@ impl Issuer {
         hosts.filter(|name| !renewed.contains_key(&(id, Some(name.clone())))).collect()
     }
 
-    pub async fn rotate(&self, service: &Service, ballot: (u64, u64), dry_run: bool) -> Result<Outcome> {
+    pub async fn rotate(&self, leader: &impl Leader, ballot: (u64, u64), dry_run: bool) -> Result<Outcome> {
         // A new leader may have yet to copy a key that hosts have heard of.
         let deadline = Instant::now() + SAVED_WITHIN;
         while !self.shared().authority.is_rotating()
-            && self.shared().authority.id != service.feed.read().objects.authority().id
+            && self.shared().authority.id != leader.objects().authority().id
         {
             if Instant::now() >= deadline {
                 return Err(Error::conflict(
@@ -192,7 +208,7 @@ impl Issuer {
         });
         // With every machine up it ends in a moment, and a person then has only one key bundle to copy.
         let deadline = Instant::now() + ENDS_WITHIN;
-        let is_nobody_away = || service.feed.read().objects.hosts.values().all(|it| it.ready || it.forgotten);
+        let is_nobody_away = || leader.objects().hosts.values().all(|it| it.ready || it.forgotten);
         while unsaved.is_none()
             && self.shared().authority.is_rotating()
             && is_nobody_away()
@@ -210,11 +226,5 @@ impl Issuer {
         Some(format!(
             "the authority's old key is trusted until it has heard from {awaited}; `ebb forget` any that are gone"
         ))
-    }
-}
-
-impl Service {
-    pub fn clock(&self) -> Seconds {
-        self.feed.now().as_second().max(0) as Seconds
     }
 }

@@ -26,8 +26,14 @@ impl LastRevocation {
         self.noted.lock().expect("a panic ends the process")
     }
 
+    /// A valid token counts too, since it may have taken the place of a revoked one of its name.
+    pub fn last_in(objects: &Objects) -> Serial {
+        let records = objects.records.range(ebb_api::RecordKey::Token(String::new())..).map(|(_, it)| it);
+        highest_serial(records.filter(|it| matches!(it.subject, Subject::Token(_))))
+    }
+
     pub fn is_in(&self, objects: &Objects) -> bool {
-        self.noted().is_some_and(|noted| noted <= last_in(objects))
+        self.noted().is_some_and(|noted| noted <= Self::last_in(objects))
     }
 
     /// Only a store that `is_current` may begin a note.
@@ -47,10 +53,4 @@ impl LastRevocation {
         };
         let _ = tokio::task::spawn_blocking(save).await;
     }
-}
-
-/// A valid token counts too, since it may have taken the place of a revoked one of its name.
-pub fn last_in(objects: &Objects) -> Serial {
-    let records = objects.records.range(ebb_api::RecordKey::Token(String::new())..).map(|(_, it)| it);
-    highest_serial(records.filter(|it| matches!(it.subject, Subject::Token(_))))
 }

@@ -9,15 +9,15 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ebb_api::{ControllerPlace, Credentials, Home, Link, Login, OldSecrets, SharedIdentity};
 use ebb_protocol::format;
+use ebb_tls::rustls::pki_types::PrivatePkcs8KeyDer;
 use ebb_tls::{Authority, Identity, Keyring, installation_of};
 use futures::FutureExt;
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::{CertificateParams, DnType, KeyPair, PKCS_ED25519};
 use ring::hmac;
 use tokio::time::sleep;
-use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
 
-use super::{Issuer, has_had_hosts, latecomers_file, save};
+use crate::{Issuer, LastRevocation, has_had_hosts, latecomers_file, save};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
@@ -80,7 +80,7 @@ impl Issuer {
             saving: Default::default(),
             renewed: Default::default(),
             admitted: Default::default(),
-            last_revocation: crate::access::LastRevocation::read(home),
+            last_revocation: LastRevocation::read(home),
             held_by_most: Default::default(),
             denied_at: Default::default(),
             latecomers: Mutex::new(latecomers_file(home).read()),
