@@ -1,5 +1,6 @@
 //! The one error type that crosses the API.
 
+use reqwest::StatusCode;
 use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -31,6 +32,20 @@ pub enum ErrorKind {
     /// No answer came. A write may or may not have happened.
     Unreachable,
     Failed,
+}
+
+impl ErrorKind {
+    pub fn http_status(self) -> StatusCode {
+        match self {
+            ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+            ErrorKind::Refused => StatusCode::FORBIDDEN,
+            ErrorKind::NotFound => StatusCode::NOT_FOUND,
+            ErrorKind::Conflict | ErrorKind::Fenced | ErrorKind::NotJoined => StatusCode::CONFLICT,
+            ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorKind::NotLeader => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::Unreachable | ErrorKind::Failed => StatusCode::INTERNAL_SERVER_ERROR,
+        }
+    }
 }
 
 impl Error {

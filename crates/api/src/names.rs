@@ -10,6 +10,8 @@ pub const OPERATOR_POD: &str = "ebb-operator";
 
 /// How `kubectl` shows a zone.
 pub const ZONE_LABEL: &str = "topology.kubernetes.io/zone";
+/// Where `kubectl apply` keeps a copy of its file. No person sets it.
+pub const LAST_APPLIED: &str = "kubectl.kubernetes.io/last-applied-configuration";
 pub const MOST_HOST_LABELS: usize = 32;
 
 const LONGEST: usize = 63;
@@ -55,4 +57,11 @@ pub fn closest<'a>(typed: &str, candidates: impl IntoIterator<Item = &'a str>) -
     let scored =
         candidates.into_iter().map(|word| (strsim::jaro_winkler(&typed, &word.to_lowercase()), word));
     scored.filter(|(score, _)| *score > 0.8).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, word)| word)
+}
+
+/// Sorts by members' numbers, so that `db-2` comes before `db-10`.
+pub fn in_member_order<T>(objects: &std::collections::BTreeMap<String, T>) -> impl Iterator<Item = &T> {
+    let mut named: Vec<_> = objects.iter().collect();
+    named.sort_by_cached_key(|(name, _)| split_member_name(name));
+    named.into_iter().map(|(_, object)| object)
 }

@@ -349,6 +349,11 @@ impl Objects {
             cluster,
         }
     }
+
+    /// Whether the pod's agent is reporting. If not, its status is only the last that was heard.
+    pub fn is_attended(&self, pod: &Pod) -> bool {
+        self.hosts.get(&pod.host).is_some_and(|host| host.ready)
+    }
 }
 
 fn set<K: Ord, V>(map: &mut BTreeMap<K, V>, key: K, value: Option<V>) {

@@ -66,18 +66,6 @@ pub fn member(objects: &Objects, cluster: &str, typed: &str) -> Result<MemberId>
     })
 }
 
-/// Whether the pod's agent is reporting. If not, its status is only the last that was heard.
-pub fn is_attended(objects: &Objects, pod: &Pod) -> bool {
-    objects.hosts.get(&pod.host).is_some_and(|host| host.ready)
-}
-
-/// Sorts by members' numbers, so that `db-2` comes before `db-10`.
-pub fn in_member_order<T>(objects: &BTreeMap<String, T>) -> impl Iterator<Item = &T> {
-    let mut named: Vec<_> = objects.iter().collect();
-    named.sort_by_cached_key(|(name, _)| ebb_api::split_member_name(name));
-    named.into_iter().map(|(_, object)| object)
-}
-
 /// The keepers that aren't reporting.
 pub fn absent_keepers(objects: &Objects) -> std::collections::BTreeSet<&str> {
     let keepers = objects.keepers().into_iter().flat_map(|keepers| keepers.hosts()).map(|(name, _)| name);

@@ -7,9 +7,9 @@ use std::{
 };
 
 use ebb_api::{
-    Action, Change, Command, Cursor, Delta, Error, ErrorKind, Event, Filter, LONG_POLL, LogChunk,
-    LogPosition, Objects, Outcome, PodRow, Preview, ReplicaRow, Reply, Request, Resize, Result, Serial,
-    ShardRow, Size, Status, member_name,
+    Action, Change, Command, Cursor, Delta, ErrorKind, Event, Filter, LONG_POLL, LogChunk, LogPosition,
+    Objects, Outcome, PodRow, Preview, ReplicaRow, Reply, Request, Resize, Result, Serial, ShardRow, Size,
+    Status, in_member_order, member_name,
 };
 use ebb_identity::Issuer;
 use ebb_protocol::{
@@ -24,8 +24,7 @@ use crate::{
     collector::Collector,
     core::{Author, not_joined, select},
     feed::{Feed, host_of},
-    last_look,
-    lookup::{self, in_member_order, is_attended},
+    last_look, lookup,
     observer::{Haste, Observer, unexpected_reply},
     relay::Relay,
     traffic::{Examinations, History, Inquiries},
@@ -440,7 +439,7 @@ impl Service {
     pub async fn pods(&self) -> Vec<PodRow> {
         let (mut rows, silent): (Vec<_>, BTreeSet<_>) = {
             let objects = &self.feed.read().objects;
-            let silent = objects.pods.iter().filter(|(_, pod)| !is_attended(objects, pod));
+            let silent = objects.pods.iter().filter(|(_, pod)| !objects.is_attended(pod));
             (
                 in_member_order(&objects.pods).map(PodRow::from).collect(),
                 silent.map(|(name, _)| name.clone()).collect(),

@@ -71,7 +71,6 @@ use rand::{SeedableRng, rngs::StdRng};
 pub use rollouts::clusters_in_turn;
 pub use saved::Entry;
 pub(crate) use saved::RECORDS;
-pub use specs::LAST_APPLIED;
 pub use tokens::Author;
 use transaction::Transaction;
 pub(crate) use upgrade::{check_host_version, check_is_not_retired};

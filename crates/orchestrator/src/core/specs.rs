@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use ebb_api::{
-    Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, Limits, Manifest, ManifestMetadata,
-    Metadata, PastChange, Preview, Resize, Result, Revision, Rollback, Secret, Snapshot, Terms, member_name,
+    Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, LAST_APPLIED, Limits, Manifest,
+    ManifestMetadata, Metadata, PastChange, Preview, Resize, Result, Revision, Rollback, Secret, Snapshot,
+    Terms, member_name,
 };
 use ebb_protocol::{
     ClusterId, MemberId,
@@ -20,8 +21,6 @@ use super::observations::Observations;
 use crate::lookup;
 
 const SCALED_SPECS_KEPT: usize = 8;
-/// Where `kubectl apply` keeps a copy of its file. No person sets it.
-pub const LAST_APPLIED: &str = "kubectl.kubernetes.io/last-applied-configuration";
 
 /// Who is asking, and what the databases looked like a moment ago.
 #[derive(Clone, Copy)]

@@ -13,7 +13,7 @@ use ebb_api::{Change, Cluster, Cursor, Event, Objects, Record, RecordKey, Result
 use ebb_protocol::ClusterId;
 use tokio::sync::watch;
 
-pub use self::deltas::Logged;
+use self::deltas::Logged;
 use self::deltas::{is_public, trimmed};
 pub use self::topics::host_of;
 use self::topics::{Topics, topics_of};

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::http::StatusCode;
-use ebb_api::{Caller, ErrorKind, Grant};
+use ebb_api::{Caller, Grant};
 use jiff::Timestamp;
 use tokio::sync::Semaphore;
 
@@ -70,16 +69,4 @@ pub(super) struct Front {
     pub admissions: Semaphore,
     /// Where a browser on this machine finds the web page.
     pub page_address: std::net::SocketAddr,
-}
-
-pub(super) fn http_status(kind: ErrorKind) -> StatusCode {
-    match kind {
-        ErrorKind::Invalid => StatusCode::BAD_REQUEST,
-        ErrorKind::Refused => StatusCode::FORBIDDEN,
-        ErrorKind::NotFound => StatusCode::NOT_FOUND,
-        ErrorKind::Conflict | ErrorKind::Fenced | ErrorKind::NotJoined => StatusCode::CONFLICT,
-        ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
-        ErrorKind::NotLeader => StatusCode::SERVICE_UNAVAILABLE,
-        ErrorKind::Unreachable | ErrorKind::Failed => StatusCode::INTERNAL_SERVER_ERROR,
-    }
 }

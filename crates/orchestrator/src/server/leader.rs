@@ -100,7 +100,7 @@ pub async fn lead_or_refuse(State(front): State<Arc<Front>>, request: Request, n
 }
 
 pub async fn lead_or_relay(State(front): State<Arc<Front>>, request: Request, next: Next) -> Response {
-    find_leader(&front, request, next).await.unwrap_or_else(super::kube::failure)
+    find_leader(&front, request, next).await.unwrap_or_else(ebb_kube::failure)
 }
 
 async fn answer(front: &Arc<Front>, term: Arc<Term>, mut request: Request, next: Next) -> Result<Response> {
@@ -183,7 +183,7 @@ async fn relay(front: &Front, leader: SocketAddr, head: &Parts, body: Bytes) -> 
     let response = request.body(body).send().await;
     let response =
         response.map_err(|error| if error.is_connect() { not_leader() } else { link.explain(&error) })?;
-    if response.status() == super::app::http_status(ErrorKind::NotLeader) {
+    if response.status() == ErrorKind::NotLeader.http_status() {
         return Err(not_leader());
     }
     Ok(Response::from(response).map(Body::new))

@@ -76,9 +76,9 @@ impl Port {
             .merge(programs::routes(ebb_release::Programs::of(&front.controller.home)))
             .map(|it| it.route_layer(from_fn_with_state(front.clone(), leader::name_controllers)))
             .guarded(&front, replies::failure);
-        let kube = relayed(kube::routes()).guarded(&front, kube::failure);
+        let kube = relayed(kube::routes()).guarded(&front, ebb_kube::failure);
         let api = rpc.merge(kube).layer(DefaultBodyLimit::max(LARGEST_BODY));
-        let secure = viewer.clone().merge(api).fallback(kube::no_such_path);
+        let secure = viewer.clone().merge(api).fallback(ebb_kube::no_such_path);
         let secure = secure.layer(from_fn_with_state(front.controller.clone(), certified::identify));
         listen::serve(listener, front.controller.issuer.clone(), secure, viewer).await
     }

@@ -6,10 +6,8 @@ use axum::response::{IntoResponse, Response};
 use ebb_api::Error;
 use serde::Serialize;
 
-use super::app::http_status;
-
 pub fn failure(error: Error) -> Response {
-    (http_status(error.kind), Json(error)).into_response()
+    (error.kind.http_status(), Json(error)).into_response()
 }
 
 pub fn unreadable(rejection: JsonRejection) -> Error {

@@ -10,7 +10,7 @@ use axum::routing::post;
 use axum::{Extension, Json};
 use ebb_api::{
     Change, ClusterRow, Error, Filter, GatewayReport, Need, QUERY_PATH, Query, REQUEST_PATH, Reply, Request,
-    Result, Right, Status, VolumeRow,
+    Result, Right, Status, VolumeRow, in_member_order,
 };
 use ebb_protocol::format::{Feature, Features};
 
@@ -19,7 +19,6 @@ use super::certified::{Applicant, Generation};
 use super::gate::{Routes, by_body};
 use super::replies::{failure, json, unreadable};
 use super::retired;
-use crate::lookup::in_member_order;
 
 /// Enough for a gateway's list of 60,000 clients.
 const MOST_QUERY_BYTES: usize = 16 << 20;

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use jiff::Timestamp;
 use serde_json::json;
 
-use crate::{collector::Answers, lookup::is_attended, service::Service, traffic::History};
+use crate::{collector::Answers, service::Service, traffic::History};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scope {
@@ -79,7 +79,7 @@ fn installation(sheet: &mut Sheet, objects: &Objects) {
     let operator = objects
         .pods
         .get(OPERATOR_POD)
-        .is_some_and(|pod| pod.status.pid.is_some() && is_attended(objects, pod));
+        .is_some_and(|pod| pod.status.pid.is_some() && objects.is_attended(pod));
     sheet.gauge("operator_up", "Whether the operator's process is running", operator);
     sheet.gauge(
         "operator_lease",

@@ -6,14 +6,17 @@ use axum::{
     extract::{Path, Query},
     http::{HeaderMap, header},
 };
-use ebb_api::{Action, Command, Error, Manifest, Need, PodSelection, Right, Scale, Selection, Terms};
+use ebb_api::{
+    Action, Command, Error, LAST_APPLIED, Manifest, Need, PodSelection, Right, Scale, Selection, Terms,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::answer::{Answer, Warned, not_found, warning_headers};
-use super::render::Kind;
-use super::{patch, read};
-use crate::server::app::App;
+use crate::answer::{Answer, Warned, not_found, warning_headers};
+use crate::backend::Backend;
+use crate::gateway_pod::GATEWAY;
+use crate::render::Kind;
+use crate::{conditions, patch};
 
 /// Setting this annotation asks for the undo of a change. It isn't stored.
 const UNDO: &str = "ebb/undo";
@@ -29,7 +32,7 @@ pub struct WriteOptions {
 
 impl WriteOptions {
     /// Returns the request's warnings.
-    pub async fn run(&self, app: &App, command: Command) -> Answer<HeaderMap> {
+    pub async fn run(&self, app: &impl Backend, command: Command) -> Answer<HeaderMap> {
         let command = match ["kubectl-edit", "kubectl-patch"].contains(&self.field_manager.as_str()) {
             true => {
                 Command::With { command: command.into(), terms: Terms { is_edit: true, ..Terms::default() } }
@@ -37,14 +40,14 @@ impl WriteOptions {
             false if self.force => Command::Forced(command.into()),
             false => command,
         };
-        let outcome = app.access().command(command, self.dry_run.is_some()).await?;
+        let outcome = app.command(command, self.dry_run.is_some()).await?;
         let warnings = outcome.warnings.iter().chain(outcome.clusters.iter().flat_map(|it| &it.warnings));
         outcome.unsaved.map_or(Ok(warning_headers(warnings)), |why| Err(Error::failed(why).into()))
     }
 }
 
-pub fn current(app: &App, kind: Kind, name: &str) -> Answer<Value> {
-    Ok(kind.get(&app.service.feed.read().objects, name).ok_or_else(|| not_found(kind, name))?.object)
+pub fn current(app: &impl Backend, kind: Kind, name: &str) -> Answer<Value> {
+    Ok(kind.get(&app.objects(), name).ok_or_else(|| not_found(kind, name))?.object)
 }
 
 fn invalid(error: impl ToString) -> Error {
@@ -80,7 +83,7 @@ pub fn updated(mut object: Value, headers: &HeaderMap, body: &[u8]) -> Answer<Va
 }
 
 fn last_applied(object: &Value) -> &Value {
-    &object["metadata"]["annotations"][crate::core::LAST_APPLIED]
+    &object["metadata"]["annotations"][LAST_APPLIED]
 }
 
 /// An apply leaves the fields that its file doesn't name as they are. But the zones are one field, and those that a scale
@@ -99,7 +102,7 @@ fn manifest(object: Value) -> Answer<Manifest> {
 }
 
 async fn apply(
-    app: &App,
+    app: &impl Backend,
     options: &WriteOptions,
     manifest: Manifest,
     if_generation: Option<u64>,
@@ -108,9 +111,15 @@ async fn apply(
     store(app, options, manifest, command).await
 }
 
-async fn store(app: &App, options: &WriteOptions, manifest: Manifest, command: Command) -> Answer<Warned> {
+async fn store(
+    app: &impl Backend,
+    options: &WriteOptions,
+    manifest: Manifest,
+    command: Command,
+) -> Answer<Warned> {
     let warnings = options.run(app, command).await?;
-    let stored = read::complete(app, Kind::Cluster, &manifest.metadata.name).await.map(|item| item.object);
+    let stored =
+        conditions::complete(app, Kind::Cluster, &manifest.metadata.name).await.map(|item| item.object);
     if options.dry_run.is_none() {
         return Ok((warnings, Json(stored?)));
     }
@@ -125,13 +134,13 @@ async fn store(app: &App, options: &WriteOptions, manifest: Manifest, command: C
     Ok((warnings, Json(object)))
 }
 
-pub async fn create_cluster(
-    Extension(app): Extension<App>,
+pub async fn create_cluster<B: Backend>(
+    Extension(app): Extension<B>,
     Query(options): Query<WriteOptions>,
     body: Bytes,
 ) -> Answer<Warned> {
     let manifest = manifest(serde_json::from_slice(&body).map_err(invalid)?)?;
-    let generation = match app.service.feed.read().objects.clusters.get(&manifest.metadata.name) {
+    let generation = match app.objects().clusters.get(&manifest.metadata.name) {
         Some(kept) if kept.requests.deleted => kept.metadata.generation,
         Some(live) => return Err(Error::conflict(format!("cluster {} already exists", live.name())).into()),
         None => 0,
@@ -139,8 +148,8 @@ pub async fn create_cluster(
     apply(&app, &options, manifest, Some(generation)).await
 }
 
-pub async fn update_cluster(
-    Extension(app): Extension<App>,
+pub async fn update_cluster<B: Backend>(
+    Extension(app): Extension<B>,
     Path(name): Path<String>,
     Query(options): Query<WriteOptions>,
     headers: HeaderMap,
@@ -151,7 +160,7 @@ pub async fn update_cluster(
     let before = current(&app, Kind::Cluster, &name)
         .or_else(|missing| if creates { Ok(Value::Null) } else { Err(missing) })?;
     if !before.is_null() {
-        app.access().permit(&Need::new(Right::Operate, "apply").on(&name)).await?;
+        app.permit(&Need::new(Right::Operate, "apply").on(&name)).await?;
     }
     let generation = before["metadata"]["generation"].as_u64();
     let after = updated(before.clone(), &headers, &body)?;
@@ -190,7 +199,7 @@ fn only_relabels(headers: &HeaderMap, before: &Value, after: &Value) -> bool {
         && before["metadata"] != after["metadata"]
 }
 
-fn scale_of(app: &App, name: &str) -> Answer<Value> {
+fn scale_of(app: &impl Backend, name: &str) -> Answer<Value> {
     let cluster = current(app, Kind::Cluster, name)?;
     let metadata = &cluster["metadata"];
     Ok(json!({
@@ -202,12 +211,12 @@ fn scale_of(app: &App, name: &str) -> Answer<Value> {
     }))
 }
 
-pub async fn get_scale(Extension(app): Extension<App>, Path(name): Path<String>) -> Answer {
+pub async fn get_scale<B: Backend>(Extension(app): Extension<B>, Path(name): Path<String>) -> Answer {
     scale_of(&app, &name).map(Json)
 }
 
-pub async fn update_scale(
-    Extension(app): Extension<App>,
+pub async fn update_scale<B: Backend>(
+    Extension(app): Extension<B>,
     Path(name): Path<String>,
     Query(options): Query<WriteOptions>,
     headers: HeaderMap,
@@ -223,14 +232,14 @@ pub async fn update_scale(
     Ok((warnings, Json(scale_of(&app, &name)?)))
 }
 
-pub async fn delete(
+pub async fn delete<B: Backend>(
     kind: Kind,
-    Extension(app): Extension<App>,
+    Extension(app): Extension<B>,
     Path(name): Path<String>,
     Query(mut options): Query<WriteOptions>,
     body: Bytes,
 ) -> Answer {
-    if kind == Kind::Pod && name.starts_with(super::nodes::GATEWAY) {
+    if kind == Kind::Pod && name.starts_with(GATEWAY) {
         let advice = "a gateway goes only with its node's data; drain the node without --disable-eviction";
         return Err(Error::refused(advice).into());
     }
@@ -270,7 +279,7 @@ mod tests {
     #[test]
     fn only_a_patch_of_nothing_but_metadata_is_a_relabelling() {
         let object = |members: u32, note: &str, file: &str| {
-            let annotations = json!({"note": note, crate::core::LAST_APPLIED: file});
+            let annotations = json!({"note": note, LAST_APPLIED: file});
             json!({"metadata": {"annotations": annotations}, "spec": {"members": members}})
         };
         let relabels = |content_type: &str, after| {

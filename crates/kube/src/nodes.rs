@@ -2,9 +2,6 @@
 //!
 //! A member can't start elsewhere without its data, so an eviction retires the pod's host. It is then answered as if a
 //! disruption budget held it, which makes `kubectl drain` ask again, until that host is safe to stop.
-//!
-//! A drain waits only for the pods that it finds, so a node lists its gateway as one, which stays until the host is safe to
-//! stop.
 
 use std::collections::BTreeMap;
 
@@ -17,22 +14,14 @@ use axum::{
 use ebb_api::{Command, Error, OPERATOR_POD, PodSelection};
 use serde_json::{Value, json};
 
-use super::answer::{Answer, not_found, status};
-use super::render::{self, Kind, Rendered};
-use super::write::{WriteOptions, current, read_only, updated};
-use crate::server::app::App;
+use crate::answer::{Answer, not_found, status};
+use crate::backend::Backend;
+use crate::gateway_pod::GATEWAY;
+use crate::render::Kind;
+use crate::write::{WriteOptions, current, read_only, updated};
 
-/// The start of such a pod's name, which no member's can have.
-pub const GATEWAY: &str = "gateway.";
-
-/// `None` if a drain has nothing to wait for there.
-pub async fn gateway_pod(app: &App, node: &str) -> Option<Rendered> {
-    app.service.hosts().await.iter().find(|row| row.name == node && !(row.retiring && row.safe_to_stop))?;
-    Some(render::gateway(app.service.feed.read().objects.hosts.get(node)?, format!("{GATEWAY}{node}")))
-}
-
-pub async fn update(
-    Extension(app): Extension<App>,
+pub async fn update<B: Backend>(
+    Extension(app): Extension<B>,
     Path(name): Path<String>,
     Query(options): Query<WriteOptions>,
     headers: HeaderMap,
@@ -70,8 +59,8 @@ fn take_label_changes(before: &mut Value, after: &mut Value) -> Answer<BTreeMap<
     Ok(changed.map(|key| (key.clone(), after.get(key).cloned())).collect())
 }
 
-pub async fn evict(
-    Extension(app): Extension<App>,
+pub async fn evict<B: Backend>(
+    Extension(app): Extension<B>,
     Path(pod): Path<String>,
     Query(mut options): Query<WriteOptions>,
     body: Bytes,
@@ -86,7 +75,7 @@ pub async fn evict(
         return options.run(&app, command).await.map(|_| evicted());
     }
     let host = {
-        let objects = &app.service.feed.read().objects;
+        let objects = &app.objects();
         let name = objects.pods.get(&pod).map(|it| &it.host).or(objects.volumes.get(&pod).map(|it| &it.host));
         let name = name.map(String::as_str).or(pod.strip_prefix(GATEWAY));
         name.and_then(|name| objects.hosts.get(name)).map(|host| (host.metadata.name.clone(), host.retiring))
@@ -97,7 +86,7 @@ pub async fn evict(
     if options.dry_run.is_some() && host.is_some() {
         return Ok(evicted());
     }
-    let awaited = app.service.hosts().await.into_iter().find(|row| {
+    let awaited = app.hosts().await.into_iter().find(|row| {
         host.as_ref().is_some_and(|(host, _)| row.name == *host)
             && !(row.safe_to_stop && pod.starts_with(GATEWAY))
     });

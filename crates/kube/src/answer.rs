@@ -6,16 +6,15 @@ use axum::response::{IntoResponse, Response};
 use ebb_api::{Error, ErrorKind};
 use serde_json::{Value, json};
 
-use super::render::Kind;
-use crate::server::app::http_status;
+use crate::render::Kind;
 
-pub(super) type Answer<T = Json<Value>> = Result<T, Failure>;
+pub type Answer<T = Json<Value>> = Result<T, Failure>;
 
 /// An object, with the headers that [`warning_headers`] gives.
-pub(super) type Warned = (HeaderMap, Json<Value>);
+pub type Warned = (HeaderMap, Json<Value>);
 
 /// `kubectl` prints these on stderr.
-pub(super) fn warning_headers<'a>(warnings: impl Iterator<Item = &'a String>) -> HeaderMap {
+pub fn warning_headers<'a>(warnings: impl Iterator<Item = &'a String>) -> HeaderMap {
     let quoted =
         |text: &String| text.replace('\\', "\\\\").replace('"', "\\\"").replace(char::is_control, " ");
     let values =
@@ -24,7 +23,7 @@ pub(super) fn warning_headers<'a>(warnings: impl Iterator<Item = &'a String>) ->
 }
 
 /// An error as a Kubernetes `Status`.
-pub(super) struct Failure(Error);
+pub struct Failure(Error);
 
 pub fn failure(error: Error) -> Response {
     Failure(error).into_response()
@@ -48,15 +47,19 @@ impl IntoResponse for Failure {
             ErrorKind::NotLeader => "ServiceUnavailable",
             _ => "InternalError",
         };
-        let code = http_status(kind);
+        let code = kind.http_status();
         (code, Json(status(code.as_u16(), reason, &message))).into_response()
     }
 }
 
-pub(super) fn status(code: u16, reason: &str, message: &str) -> Value {
+pub fn status(code: u16, reason: &str, message: &str) -> Value {
     json!({"kind": "Status", "apiVersion": "v1", "status": "Failure", "code": code, "reason": reason, "message": message})
 }
 
-pub(super) fn not_found(kind: Kind, name: &str) -> Error {
+pub fn not_found(kind: Kind, name: &str) -> Error {
     Error::not_found(format!("{}s {name:?} not found", kind.name().to_lowercase()))
+}
+
+pub async fn no_such_path() -> Response {
+    failure(Error::not_found("Ebb has only pods (in namespace default), nodes, volumes and clusters"))
 }

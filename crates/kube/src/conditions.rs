@@ -5,13 +5,14 @@ use ebb_api::{HostRow, State, Status};
 use futures::future::join_all;
 use serde_json::{Value, json};
 
-use super::render::{Kind, Rendered};
-use crate::server::app::App;
+use crate::answer::{Answer, not_found};
+use crate::backend::Backend;
+use crate::render::{Kind, Rendered};
 
 /// Completes those of the items that are clusters or nodes.
-pub async fn add(app: &App, mut items: Vec<&mut Rendered>) {
+pub async fn add(app: &impl Backend, mut items: Vec<&mut Rendered>) {
     let nodes = Vec::from_iter(items.extract_if(.., |item| item.object["kind"] == Kind::Node.name()));
-    let hosts = if nodes.is_empty() { Vec::new() } else { app.service.hosts().await };
+    let hosts = if nodes.is_empty() { Vec::new() } else { app.hosts().await };
     for node in nodes {
         if let Ok(index) = hosts.binary_search_by_key(&node.name(), |host| &host.name) {
             complete_node(node, &hosts[index]);
@@ -20,7 +21,7 @@ pub async fn add(app: &App, mut items: Vec<&mut Rendered>) {
     items.retain(|item| item.object["kind"] == Kind::Cluster.name());
     let mut judging = Vec::new();
     for item in &items {
-        judging.push(app.service.status(item.name()));
+        judging.push(app.status(item.name()));
     }
     let statuses = join_all(judging).await;
     for (item, status) in items.into_iter().zip(statuses) {
@@ -69,4 +70,10 @@ fn conditions(status: &Status) -> Value {
         condition("RolledBack", Some(undone.is_some()), undone.as_ref()),
         condition("Writable", status.database_up.then_some(is_writable), None),
     ])
+}
+
+pub async fn complete(app: &impl Backend, kind: Kind, name: &str) -> Answer<Rendered> {
+    let mut item = kind.get(&app.objects(), name).ok_or_else(|| not_found(kind, name))?;
+    add(app, vec![&mut item]).await;
+    Ok(item)
 }

@@ -1,12 +1,8 @@
 //! Ebb's objects in the shapes that Kubernetes tools expect.
 
-use ebb_api::{Cluster, Host, Metadata, Objects, Pod, Size, Volume, ZONE_LABEL};
+use ebb_api::{Change, Cluster, Host, Metadata, Objects, Pod, Size, Volume, ZONE_LABEL, in_member_order};
 use jiff::Timestamp;
 use serde_json::{Value, json};
-
-use crate::feed::Logged;
-use crate::lookup::{in_member_order, is_attended};
-use ebb_api::Change;
 
 const CLUSTER_LABEL: &str = "ebb/cluster";
 
@@ -22,6 +18,18 @@ pub enum Kind {
 pub struct Rendered {
     pub object: Value,
     cells: Vec<Value>,
+}
+
+/// A watch's event: its type, and its object.
+pub type Event = (&'static str, Rendered);
+
+/// A change in the store.
+pub struct Logged<'a> {
+    pub version: u64,
+    pub change: &'a Change,
+    pub created: bool,
+    /// For a removal, the object that was removed, as a change that sets it.
+    pub removed: Option<&'a Change>,
 }
 
 impl Rendered {
@@ -92,8 +100,8 @@ impl Kind {
     }
 
     /// A pod's phase follows its host's readiness, so a host's change is one of its pods too.
-    pub fn events(self, objects: &Objects, logged: &Logged) -> Vec<(&'static str, Rendered)> {
-        let (Kind::Pod, Change::Host(host, _)) = (self, &logged.change) else {
+    pub fn events(self, objects: &Objects, logged: &Logged) -> Vec<Event> {
+        let (Kind::Pod, Change::Host(host, _)) = (self, logged.change) else {
             return Vec::from_iter(self.event(objects, logged));
         };
         // One that has changed since comes in its turn.
@@ -107,8 +115,8 @@ impl Kind {
     }
 
     /// The type and the object of the watch event for a change, if it is one of this kind.
-    fn event(self, objects: &Objects, logged: &Logged) -> Option<(&'static str, Rendered)> {
-        let (mut rendered, hidden) = match (self, logged.removed.as_ref().unwrap_or(&logged.change)) {
+    fn event(self, objects: &Objects, logged: &Logged) -> Option<Event> {
+        let (mut rendered, hidden) = match (self, logged.removed.unwrap_or(logged.change)) {
             (Kind::Pod, Change::Pod(_, Some(changed))) => (pod(objects, changed), false),
             (Kind::Volume, Change::Volume(_, Some(changed))) => (volume(changed), false),
             (Kind::Node, Change::Host(_, Some(changed))) => (node(changed), changed.forgotten),
@@ -192,7 +200,7 @@ fn pod(objects: &Objects, pod: &Pod) -> Rendered {
     let role = if pod.cluster().is_some() { "member" } else { "operator" };
     let mut labels = vec![("ebb/role", role), (ZONE_LABEL, zone)];
     labels.extend(pod.cluster().map(|cluster| (CLUSTER_LABEL, cluster)));
-    let is_known = is_attended(objects, pod);
+    let is_known = objects.is_attended(pod);
     let pid = status.pid.filter(|_| is_known);
     let running = pid.is_some();
     let (phase, shown) = match &status.last_exit {

@@ -1,17 +1,14 @@
 //! What `kubectl` asks before anything else: which resources there are, and what can be done to them.
 
-use axum::{Json, routing::get};
-use ebb_api::{Need, Right};
 use serde_json::{Value, json};
 
-use super::Routes;
-
-pub(super) const PODS: &str = "/api/v1/namespaces/default/pods";
-pub(super) const CLUSTERS: &str = "/apis/ebb/v1/clusters";
+pub const PODS: &str = "/api/v1/namespaces/default/pods";
+pub const CLUSTERS: &str = "/apis/ebb/v1/clusters";
 
 const READ: [&str; 3] = ["get", "list", "watch"];
 
-pub fn routes() -> Routes {
+/// Each path, with what it always answers.
+pub fn documents() -> Vec<(&'static str, Value)> {
     // Without `policy`, the `drain` of `kubectl` 1.20 deletes pods instead of evicting them.
     let groups = ["ebb", "policy"].map(|name| {
         let version = json!({"groupVersion": format!("{name}/v1"), "version": "v1"});
@@ -20,7 +17,7 @@ pub fn routes() -> Routes {
     let budgets = resource("poddisruptionbudgets", "PodDisruptionBudget", &["pdb"], &[]);
     let no_budgets = json!({"kind": "PodDisruptionBudgetList", "apiVersion": "policy/v1", "items": []});
     let version = format!("v1.34.0+ebb.{}", ebb_protocol::format::build().version);
-    let documents = [
+    vec![
         ("/version", json!({"major": "1", "minor": "34", "gitVersion": version})),
         ("/api", json!({"kind": "APIVersions", "versions": ["v1"]})),
         ("/apis", json!({"kind": "APIGroupList", "apiVersion": "v1", "groups": groups})),
@@ -34,11 +31,7 @@ pub fn routes() -> Routes {
         ),
         ("/openapi/v3", json!({"paths": {"apis/ebb/v1": {"serverRelativeURL": "/openapi/v3/apis/ebb/v1"}}})),
         ("/openapi/v3/apis/ebb/v1", open_api()),
-    ];
-    let router = Routes::default().route("/openapi/v2", view, get(open_api_v2()));
-    documents
-        .into_iter()
-        .fold(router, |router, (path, document)| router.route(path, view, get(Json(document))))
+    ]
 }
 
 fn resource(name: &str, kind: &str, short_names: &[&str], writes: &[&str]) -> Value {
@@ -103,7 +96,7 @@ fn open_api() -> Value {
 
 /// Debian 12's `kubectl`, 1.20, applies nothing without this, and reads only protobuf. It has no schemas, and
 /// says that clusters and pods take dry runs. The numbers are fields of gnostic's `OpenAPIv2.proto`.
-fn open_api_v2() -> Vec<u8> {
+pub fn open_api_v2() -> Vec<u8> {
     /// `inner`, inside messages that each have one field, the outermost first.
     fn nest(fields: &[u8], inner: impl AsRef<[u8]>) -> Vec<u8> {
         // Postcard writes a length as protobuf does.
@@ -119,10 +112,6 @@ fn open_api_v2() -> Vec<u8> {
         let patch = nest(&[2, 8], [dry_run, nest(&[13], extension)].concat());
         nest(&[2], [nest(&[1], format!("{name}/{{name}}")), patch].concat())
     };
-    let paths = [(super::CLUSTERS, "ebb", "Cluster"), (super::PODS, "", "Pod")].map(path);
+    let paths = [(CLUSTERS, "ebb", "Cluster"), (PODS, "", "Pod")].map(path);
     [nest(&[1], "2.0"), nest(&[8], paths.concat())].concat()
-}
-
-pub(super) fn view(_: &str) -> Need {
-    Need::new(Right::View, "get").filtered()
 }

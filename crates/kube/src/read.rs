@@ -15,11 +15,10 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use super::answer::{Answer, not_found};
-use super::render::{Kind, Rendered};
-use super::{conditions, nodes};
-use crate::feed::View;
-use crate::server::app::App;
+use crate::answer::{Answer, not_found};
+use crate::backend::Backend;
+use crate::render::{Event, Kind, Rendered};
+use crate::{conditions, gateway_pod};
 
 /// How often a watch of clusters or nodes has them judged again.
 const JUDGEMENT_POLL: Duration = Duration::from_millis(500);
@@ -65,7 +64,7 @@ impl Selector {
     }
 
     /// Keeps the items that match, complete with their conditions.
-    async fn select<T>(&self, app: &App, items: Vec<(T, Rendered)>) -> Vec<(T, Rendered)> {
+    async fn select<T>(&self, app: &impl Backend, items: Vec<(T, Rendered)>) -> Vec<(T, Rendered)> {
         let mut items = app.covered(items, |(_, item)| Vec::from_iter(item.cluster()));
         // Only clusters that may match are worth judging.
         items.retain(|(_, item)| self.matches(item, |pointer| pointer != PHASE));
@@ -86,8 +85,8 @@ impl Selector {
 }
 
 /// Every object of the kind as this type of event, and the store's version.
-fn every(kind: Kind, app: &App, event: &'static str) -> (Vec<Event>, u64) {
-    let objects = &app.service.feed.read().objects;
+fn every(kind: Kind, app: &impl Backend, event: &'static str) -> (Vec<Event>, u64) {
+    let objects = &app.objects();
     (kind.list(objects).into_iter().map(|item| (event, item)).collect(), objects.version)
 }
 
@@ -104,36 +103,30 @@ fn wants_table(headers: &HeaderMap) -> bool {
         .is_some_and(|accept| accept.contains("as=Table"))
 }
 
-pub async fn get(
+pub async fn get<B: Backend>(
     kind: Kind,
-    Extension(app): Extension<App>,
+    Extension(app): Extension<B>,
     Path(name): Path<String>,
     headers: HeaderMap,
 ) -> Answer {
-    let version = app.service.feed.read().objects.version;
-    let item = complete(&app, kind, &name).await?;
+    let version = app.objects().version;
+    let item = conditions::complete(&app, kind, &name).await?;
     // Not at the gate, since `kubectl apply` creates a cluster only once it has been told that there is none.
     if kind == Kind::Cluster {
-        app.access().permit(&Need::new(Right::View, "get").on(&name)).await?;
+        app.permit(&Need::new(Right::View, "get").on(&name)).await?;
     }
     Ok(Json(if wants_table(&headers) { kind.as_table(vec![item], version) } else { item.object }))
 }
 
-pub async fn complete(app: &App, kind: Kind, name: &str) -> Answer<Rendered> {
-    let mut item = kind.get(&app.service.feed.read().objects, name).ok_or_else(|| not_found(kind, name))?;
-    conditions::add(app, vec![&mut item]).await;
-    Ok(item)
-}
-
 /// What `ebb plan` says. It takes a search, so it is no part of the cluster's status.
-pub async fn plan(Extension(app): Extension<App>, Path(name): Path<String>) -> Answer {
-    let plans = app.service.plan(&ebb_api::Selection::Named(vec![name.clone()])).await?;
+pub async fn plan<B: Backend>(Extension(app): Extension<B>, Path(name): Path<String>) -> Answer {
+    let plans = app.plan(&ebb_api::Selection::Named(vec![name.clone()])).await?;
     Ok(Json(json!(plans.first().ok_or_else(|| not_found(Kind::Cluster, &name))?)))
 }
 
-pub async fn list(
+pub async fn list<B: Backend>(
     kind: Kind,
-    Extension(app): Extension<App>,
+    Extension(app): Extension<B>,
     Query(options): Query<ListOptions>,
     headers: HeaderMap,
 ) -> Answer<Response> {
@@ -149,12 +142,10 @@ pub async fn list(
             |(_, pod): &Event| pod.name() != OPERATOR_POD && selector.matches(pod, |it| it == NODE);
         // A drain cordons its node first, and must find the gateway whichever pods it selects.
         let is_cordoned = |host: &ebb_api::Host| host.cordoned || host.retiring;
-        if may_be_a_drain(&headers)
-            && app.service.feed.read().objects.hosts.get(node).is_some_and(is_cordoned)
-        {
-            draining = nodes::gateway_pod(&app, node).await;
+        if may_be_a_drain(&headers) && app.objects().hosts.get(node).is_some_and(is_cordoned) {
+            draining = gateway_pod::on(&app, node).await;
         } else if !items.iter().any(is_member) {
-            items.extend(nodes::gateway_pod(&app, node).await.map(|pod| ("ADDED", pod)));
+            items.extend(gateway_pod::on(&app, node).await.map(|pod| ("ADDED", pod)));
         }
     }
     let items =
@@ -163,11 +154,8 @@ pub async fn list(
     Ok(Json(shape(kind, items, version)).into_response())
 }
 
-/// Its type, and its object.
-type Event = (&'static str, Rendered);
-
-struct Watcher {
-    app: App,
+struct Watcher<B> {
+    app: B,
     kind: Kind,
     selector: Selector,
     table: bool,
@@ -176,7 +164,7 @@ struct Watcher {
     statuses: BTreeMap<String, Value>,
 }
 
-impl Watcher {
+impl<B: Backend> Watcher<B> {
     fn lines(&mut self, events: Vec<Event>) -> String {
         let line = |(event, item): Event| {
             if event == "DELETED" {
@@ -205,13 +193,8 @@ impl Watcher {
 
     /// The next lines to send, which may be none. `None` if the changes that it needs are no longer kept.
     async fn news(&mut self) -> Option<String> {
-        let (kind, version) = (self.kind, &mut self.version);
-        let stored = self.app.service.feed.until(|view: &View| {
-            let Some(recent) = view.since(*version) else { return Some(None) };
-            *version = view.objects.version;
-            let events: Vec<_> = recent.flat_map(|logged| kind.events(&view.objects, logged)).collect();
-            (!events.is_empty()).then_some(Some(events))
-        });
+        let kind = self.kind;
+        let stored = self.app.next_events(kind, &mut self.version);
         let is_judged = matches!(kind, Kind::Cluster | Kind::Node);
         let patience = if is_judged { JUDGEMENT_POLL } else { Duration::MAX };
         let mut events = match timeout(patience, stored).await {
@@ -238,7 +221,7 @@ impl Watcher {
     }
 }
 
-async fn watch(mut watcher: Watcher, options: &ListOptions) -> Response {
+async fn watch(mut watcher: Watcher<impl Backend>, options: &ListOptions) -> Response {
     watcher.version = options.resource_version.parse().unwrap_or(0);
     let first = match watcher.version == 0 || options.send_initial_events {
         true => watcher.everything(options.send_initial_events).await,
@@ -248,7 +231,7 @@ async fn watch(mut watcher: Watcher, options: &ListOptions) -> Response {
         let mut watcher = watcher?;
         let Some(lines) = watcher.news().await else {
             let expired =
-                super::answer::status(410, "Expired", "that resourceVersion is too old; list again");
+                crate::answer::status(410, "Expired", "that resourceVersion is too old; list again");
             return Some((format!("{}\n", json!({"type": "ERROR", "object": expired})), None));
         };
         Some((lines, Some(watcher)))
@@ -267,8 +250,8 @@ pub struct LogOptions {
     since_time: Option<String>,
 }
 
-pub async fn log(
-    Extension(app): Extension<App>,
+pub async fn log<B: Backend>(
+    Extension(app): Extension<B>,
     Path(pod): Path<String>,
     Query(options): Query<LogOptions>,
 ) -> Answer<Body> {
@@ -277,13 +260,13 @@ pub async fn log(
         return Err(Error::invalid(advice).into());
     }
     let from = options.tail_lines.map_or(LogPosition::Offset(0), LogPosition::LastLines);
-    let first = app.service.log(&pod, from).await?;
+    let first = app.log(&pod, from).await?;
     let rest = stream::unfold((app, pod, first.next), move |(app, pod, offset)| async move {
-        let chunk = app.service.log(&pod, LogPosition::Offset(offset)).await.ok()?;
+        let chunk = app.log(&pod, LogPosition::Offset(offset)).await.ok()?;
         // The cluster's labels may have changed.
-        if app.grant.selector.is_some() {
+        if app.has_selector() {
             let need = Need::new(Right::View, "logs").on_members(std::slice::from_ref(&pod));
-            app.access().permit(&need).await.ok()?;
+            app.permit(&need).await.ok()?;
         }
         if chunk.text.is_empty() {
             options.follow.then(|| tokio::time::sleep(LOG_POLL))?.await;
