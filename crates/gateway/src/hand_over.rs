@@ -16,13 +16,12 @@ use std::time::Duration;
 
 use ebb_protocol::Time;
 
-use crate::connection::{Connection, Order, Outstanding, Socket, Stage, TO_READ_REPLIES};
+use crate::connection::{Connection, LONGEST_WITHDRAWAL, Order, Outstanding, Socket, Stage, TO_READ_REPLIES};
 use crate::moves::{INTRODUCE_EVERY, Letter, Message, Moves, Tie};
 use crate::ranking::{Choice, Source};
 
 /// For other gateways' maps to follow this one's, and for those that are leaving with it to drop out of it.
 const TO_SPREAD_NEWS: Duration = Duration::from_millis(250);
-pub const LONGEST_WITHDRAWAL: Duration = Duration::from_millis(750);
 /// An idle client doesn't read its notice.
 const LONGEST_NOTICE: Duration = Duration::from_secs(2);
 const CUT_OFF_AFTER: Duration = Duration::from_millis(3250);

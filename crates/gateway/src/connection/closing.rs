@@ -16,8 +16,8 @@ use ebb_protocol::guard::Guard;
 
 use super::redirecting::{OVERTAKEN, Target};
 use super::verdict::Gate;
-use super::{Backend, Connection, FREEZE, Socket};
-use crate::moves::{Answer, Cohort, DELIVER_WITHIN, Redirect, TICKETS_KEPT_FOR};
+use super::{Backend, Connection, Socket};
+use crate::moves::{Answer, Cohort, DELIVER_WITHIN, FREEZE, Redirect, TICKETS_KEPT_FOR};
 
 /// A connection is closed after this long unused.
 const KEPT_IDLE: Duration = Duration::from_secs(1);

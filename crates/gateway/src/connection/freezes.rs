@@ -10,9 +10,8 @@ use ebb_protocol::Time;
 
 use super::{Connection, Dismissal, Socket};
 use crate::forward::LONGEST_LIFETIME;
+use crate::moves::FREEZE;
 
-/// No other gateway lets a client's requests pass those that it has here before this one has been silent for so long.
-pub const FREEZE: Duration = Duration::from_secs(5);
 /// How often a thread that serves connections must run, so that a sleep isn't taken for a freeze.
 const BEAT: Duration = Duration::from_secs(1);
 const FROZEN: Dismissal = Dismissal {

@@ -1,6 +1,9 @@
 //! What a [hand-over](crate::hand_over) tells a connection, and what it hears back.
 
 use std::net::SocketAddr;
+use std::time::Duration;
+
+pub const LONGEST_WITHDRAWAL: Duration = Duration::from_millis(750);
 
 /// How far the hand-over of one client address has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

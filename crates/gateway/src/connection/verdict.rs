@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use super::Backend;
 use super::departure::Departure;
+use super::orders::LONGEST_WITHDRAWAL;
 use super::redirecting::Target;
-use crate::hand_over::LONGEST_WITHDRAWAL;
 use crate::moves::DELIVER_WITHIN;
 
 const NO_SUCCESSOR: &[u8] =

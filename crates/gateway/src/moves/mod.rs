@@ -47,6 +47,7 @@ use self::notes::Notes;
 pub(crate) use self::notes::{Author, Ending, Inquired, Note, NoteMessage, NotedSlot, QUORUM_WITHIN};
 use self::pilots::Pilots;
 pub(crate) use self::pilots::{Match, PilotIs, PilotRun, Route, Series, TO_FOLLOW_SURELY};
+pub use self::predecessors::FREEZE;
 use self::predecessors::Predecessors;
 pub(crate) use self::predecessors::{INTRODUCE_EVERY, Introduction};
 pub(crate) use self::recent_keys::{Footprint, RecentKeys};

@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use super::former_places::FormerPlaces;
 use super::letter::Tie;
-use crate::connection::FREEZE;
 use crate::ranking::{Gateways, Homes, Source};
 
+/// No other gateway lets a client's requests pass those that it has here before this one has been silent for so long.
+pub const FREEZE: Duration = Duration::from_secs(5);
 pub const INTRODUCE_EVERY: Duration = Duration::from_secs(2);
 /// An introduction is repeated while it holds, so one that is older is from a gateway that is done or dead.
 pub const LASTS: Duration = Duration::from_secs(5);

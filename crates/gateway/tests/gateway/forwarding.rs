@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use ebb_gateway::connection::FREEZE;
 use ebb_gateway::forward::{
     ClientId, Forwarder, PATIENCE, Patience, REPLY_DROPPED, Reply, ReplyRoom, Shell, Submission, Tag, Unread,
 };
+use ebb_gateway::moves::FREEZE;
 use ebb_gateway::wire::{Answer, Forward, Verdict};
 use ebb_protocol::operation::{Keys, Operation, Serials, Session, TOO_FEW_ZONES};
 use ebb_protocol::store::ReadError;

@@ -4,8 +4,9 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use super::EventLoop;
-use crate::connection::{FREEZE, Socket};
+use crate::connection::Socket;
 use crate::forward::ClientId;
+use crate::moves::FREEZE;
 use crate::server::ServiceId;
 use crate::server::spill::Spill;
 use crate::server::succession::Step;
