@@ -3,15 +3,19 @@
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
 use std::sync::Arc;
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use ebb_tls::rustls::ClientConfig;
 use rustix::net::RecvFlags;
 
-use crate::routes::ask_patiently;
 use crate::transport::{Transport, connect_from};
 use crate::wire::{self, Value};
+
+/// Short, because the member that is asked may be frozen, and another would answer at once.
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const FIRST_FETCH_PATIENCE: Duration = Duration::from_secs(20);
 
 /// A cluster's lasting address, and its password.
 #[derive(Clone)]
@@ -148,5 +152,32 @@ impl Connection {
     pub(crate) fn was_closed(&self) -> bool {
         let peeked = rustix::net::recv(&self.stream.socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
         peeked.err() != Some(rustix::io::Errno::AGAIN)
+    }
+}
+
+/// Waits a little for a cluster that is still starting. `ask` is given its timeout.
+pub(crate) fn ask_patiently<T>(
+    endpoint: &Endpoint,
+    ask: impl Fn(Duration) -> io::Result<T>,
+) -> anyhow::Result<T> {
+    let started = Instant::now();
+    loop {
+        // The longer this takes, the likelier it is that every member is slow.
+        match ask(FETCH_TIMEOUT.max(started.elapsed() / 2)) {
+            Err(error)
+                if error.kind() != ErrorKind::PermissionDenied
+                    && started.elapsed() < FIRST_FETCH_PATIENCE =>
+            {
+                thread::sleep(Duration::from_millis(50));
+            }
+            result => {
+                return result.with_context(|| {
+                    format!(
+                        "cannot get the shard map from {}; `ebb status` shows whether the cluster is up",
+                        endpoint.address
+                    )
+                });
+            }
+        }
     }
 }

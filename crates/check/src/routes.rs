@@ -1,52 +1,20 @@
 //! Which member answers for each slot, and how a client finds out.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
-use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::Context;
 use ebb_protocol::slots::SLOTS;
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 
-use crate::{Dialler, Endpoint, Value};
-
-/// Short, because the member that is asked may be frozen, and another would answer at once.
-const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
-const FIRST_FETCH_PATIENCE: Duration = Duration::from_secs(20);
+use crate::connection::{FETCH_TIMEOUT, ask_patiently};
+use crate::{Dialler, Value};
 
 /// A reply to `CLUSTER SLOTS`. Each range has its primary, and then its replicas.
 #[derive(Clone, Default)]
 pub(crate) struct SlotMap(Vec<(RangeInclusive<u16>, Vec<SocketAddr>)>);
-
-/// Waits a little for a cluster that is still starting. `ask` is given its timeout.
-pub(crate) fn ask_patiently<T>(
-    endpoint: &Endpoint,
-    ask: impl Fn(Duration) -> io::Result<T>,
-) -> anyhow::Result<T> {
-    let started = Instant::now();
-    loop {
-        // The longer this takes, the likelier it is that every member is slow.
-        match ask(FETCH_TIMEOUT.max(started.elapsed() / 2)) {
-            Err(error)
-                if error.kind() != ErrorKind::PermissionDenied
-                    && started.elapsed() < FIRST_FETCH_PATIENCE =>
-            {
-                thread::sleep(Duration::from_millis(50));
-            }
-            result => {
-                return result.with_context(|| {
-                    format!(
-                        "cannot get the shard map from {}; `ebb status` shows whether the cluster is up",
-                        endpoint.address
-                    )
-                });
-            }
-        }
-    }
-}
 
 impl SlotMap {
     pub fn first(dialler: &Dialler) -> anyhow::Result<Self> {

@@ -8,7 +8,7 @@ use ebb_api::Home;
 use ebb_host::gateway::local::{self, Settings};
 use tracing::Level;
 
-use crate::role;
+use crate::process::{abort_on_panic, start_logging};
 
 /// It runs until SIGTERM. On SIGUSR2 it becomes the program that is now in its file, and closes no connection.
 #[derive(clap::Args)]
@@ -29,10 +29,10 @@ pub struct Options {
 }
 
 pub fn run(home: Home, Options { cluster, listen, connect, token_file, threads }: Options) -> Result<()> {
-    role::abort_on_panic();
+    abort_on_panic();
     // The allocator would clear 2 MiB for each thread.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
-    role::start_logging(Level::INFO);
+    start_logging(Level::INFO);
     let token_file = token_file.unwrap_or_else(|| home.token_file());
     local::run(Settings { home, cluster, listen, url: connect, token_file, threads: threads.into() })
 }

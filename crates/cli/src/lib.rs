@@ -22,6 +22,7 @@ mod maintenance;
 mod outage;
 mod outcome;
 pub mod output;
+mod process;
 mod read;
 mod role;
 mod selection;

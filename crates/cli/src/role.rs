@@ -8,6 +8,7 @@ use ebb_protocol::launch::CONTROL_NICENESS;
 use tracing::Level;
 
 use crate::args::Role;
+use crate::process::{abort_on_panic, start_logging};
 
 /// Each role builds the runtime that it needs, so no thread is started before it.
 pub fn play(role: Role, path: &Path) -> ExitCode {
@@ -74,20 +75,4 @@ fn set_priority(serves_many: bool) {
     if rustix::process::getpriority_process(None) == Ok(from) {
         let _ = rustix::process::setpriority_process(None, to);
     }
-}
-
-pub fn start_logging(level: Level) {
-    let format = tracing_subscriber::fmt().with_ansi(false).with_target(false);
-    // Otherwise a line that can't be written, as on a full disk, is a panic.
-    format.log_internal_errors(false).with_max_level(level).with_writer(std::io::stderr).init();
-}
-
-/// In any build. A task that panics would otherwise leave a process that looks alive and does half its job.
-pub fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        upgrade::note_panic(panic.payload_as_str().unwrap_or_default());
-        std::process::abort();
-    }));
 }

@@ -6,6 +6,10 @@
 //! [`connection`] and [`forward`] are the cores that keep those two promises. [`server`] is the shell: it owns
 //! the sockets, and follows the slot map at one member. [`wire`] is what a gateway and
 //! a member say to each other. Any gateway can serve any slot, so a stale map costs a hop and never a wrong answer.
+//!
+//! Imports go one way. [`forward`] carries requests to members, and knows nothing of clients that move. [`moves`] keeps
+//! such clients' requests in order. [`connection`] applies both to one client, [`hand_over`] sends all clients away, and
+//! [`server`] runs them all. They share a crate because every request passes through the first three.
 
 pub mod block;
 pub mod connection;

@@ -7,7 +7,7 @@ use ebb_protocol::value::ValueType;
 use ebb_resp::MAX_COLLECTION_BYTES;
 use redis::{Connection, Value as Reply, from_redis_value};
 
-use crate::server::{MOST_BYTES, ask, deadline, exchange, is_wrong_type};
+use crate::pipelines::{MOST_BYTES, ask, deadline, exchange, is_wrong_type};
 use crate::{COLLECTION_TOO_LARGE, Item, Value};
 
 /// No collection that fits takes this much of its server's memory. One that does isn't even read.

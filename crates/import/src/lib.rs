@@ -3,6 +3,7 @@
 mod collections;
 mod file;
 mod loader;
+mod pipelines;
 mod server;
 
 use ebb_protocol::value::ValueType;

@@ -5,16 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ebb_protocol::slots::MAX_VALUE_BYTES;
-use redis::{
-    Client, Connection, ConnectionAddr, ConnectionInfo, ConnectionLike, IntoConnectionInfo, from_redis_value,
-};
+use redis::{Client, Connection, ConnectionAddr, ConnectionInfo, IntoConnectionInfo, from_redis_value};
 
 use crate::collections::read_collections;
-use crate::{Deadline, Item, VALUE_TOO_LONG, Value};
+use crate::pipelines::{MOST_BYTES, ask, deadline, is_wrong_type};
+use crate::{Item, VALUE_TOO_LONG, Value};
 
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(40);
-/// Of the values that are asked for at once.
-pub(crate) const MOST_BYTES: usize = 16 << 20;
 
 /// A line of `CLUSTER NODES`.
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -168,35 +165,6 @@ fn read_strings(
         }
     }
     Ok(())
-}
-
-/// `life` is as `PTTL` gave it by `now`.
-pub(crate) fn deadline(now: Instant, life: i64) -> Option<Deadline> {
-    u64::try_from(life).ok().map(|life| Deadline::Monotonic(now + Duration::from_millis(life)))
-}
-
-pub(crate) fn is_wrong_type(reply: &redis::Value) -> bool {
-    matches!(reply, redis::Value::ServerError(error) if error.code() == "WRONGTYPE")
-}
-
-pub(crate) fn ask(
-    connection: &mut Connection,
-    commands: &[&str],
-    keys: &[Vec<u8>],
-) -> Result<Vec<redis::Value>> {
-    let mut pipeline = redis::pipe();
-    for key in keys {
-        commands.iter().for_each(|command| _ = pipeline.cmd(command).arg(key));
-    }
-    exchange(connection, &pipeline)
-}
-
-/// An error of one command is its reply.
-pub(crate) fn exchange(connection: &mut Connection, pipeline: &redis::Pipeline) -> Result<Vec<redis::Value>> {
-    if pipeline.is_empty() {
-        return Ok(Vec::new());
-    }
-    Ok(connection.req_packed_commands(&pipeline.get_packed_pipeline(), 0, pipeline.len())?)
 }
 
 #[cfg(test)]

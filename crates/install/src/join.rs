@@ -1,7 +1,7 @@
 //! `ebb agent`: makes this machine a host of an orchestrator elsewhere.
 
 use std::convert::Infallible;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 
@@ -14,6 +14,7 @@ use ebb_release::Programs;
 use ebb_tls::Keyring;
 
 use super::Installation;
+use crate::options::{parse_ip, resolve};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct JoinOptions {
@@ -128,19 +129,6 @@ impl Installation {
         }
         Ok(joined)
     }
-}
-
-/// An IP address of this machine, or a name for one.
-pub(super) fn parse_ip(text: &str) -> Result<IpAddr, String> {
-    let ip = resolve((text, 0)).map_err(|error| format!("{error:#}"))?.ip();
-    match UdpSocket::bind((ip, 0)) {
-        Ok(_) if !ip.is_unspecified() => Ok(ip),
-        _ => Err(format!("{ip} is not one of this machine's addresses")),
-    }
-}
-
-fn resolve(address: impl ToSocketAddrs) -> Result<SocketAddr> {
-    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the name has no address")
 }
 
 /// Connecting a UDP socket chooses a route, and sends nothing.

@@ -1,13 +1,11 @@
 //! What `ebb up` is asked, and what it reports.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use ebb_host::{Layout, PortRange};
 use serde::Serialize;
-
-use crate::join::parse_ip;
 
 /// Each is remembered, so a later `ebb up` needs none of them.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args)]
@@ -76,4 +74,17 @@ pub struct UpReport {
 pub(super) fn parse_count(text: &str) -> Result<usize, String> {
     let count = text.trim().parse().ok().filter(|count| [1, 3, 5].contains(count));
     count.ok_or_else(|| "write 1, 3 or 5; an even number survives no more failures than one fewer".into())
+}
+
+/// An IP address of this machine, or a name for one.
+pub(super) fn parse_ip(text: &str) -> Result<IpAddr, String> {
+    let ip = resolve((text, 0)).map_err(|error| format!("{error:#}"))?.ip();
+    match UdpSocket::bind((ip, 0)) {
+        Ok(_) if !ip.is_unspecified() => Ok(ip),
+        _ => Err(format!("{ip} is not one of this machine's addresses")),
+    }
+}
+
+pub(crate) fn resolve(address: impl ToSocketAddrs) -> Result<SocketAddr> {
+    address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the name has no address")
 }

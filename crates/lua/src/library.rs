@@ -14,12 +14,10 @@ use std::rc::Rc;
 
 use mlua::{Lua, Result, Table};
 
+use self::tables::VIEWS;
 use crate::call::Library;
 use crate::errors::SANDBOX;
 use crate::state::State;
-
-/// The name in Lua's registry of the table that has each read-only view as a key.
-const VIEWS: &str = "views";
 
 pub(crate) struct Environment {
     /// A script's read-only view of its globals.

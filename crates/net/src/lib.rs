@@ -6,6 +6,7 @@
 pub mod acknowledgements;
 pub mod admin;
 pub mod batching;
+mod channel;
 pub mod cuts;
 mod endpoint;
 mod error;
@@ -24,12 +25,13 @@ mod stopwatch;
 mod unauthenticated;
 pub mod usage;
 
+pub use channel::Channel;
 pub use cuts::Gate;
 pub use endpoint::guests::{GUEST_MAGIC, GuestChannel};
 pub use endpoint::{Endpoint, GATEWAY, MAGIC, OPERATOR};
 pub use error::NetError;
 pub use frame::{FrameError, FrameReader, FrameWriter};
-pub use hello::{Channel, Handshake};
+pub use hello::Handshake;
 pub use link::{LinkSocket, LocalListener};
 pub use liveness::{UNACKNOWLEDGED, keep_alive};
 pub use occupants::{Occupants, open_file_limit};

@@ -12,6 +12,7 @@
 mod backups;
 mod catch_up;
 mod links;
+mod meter;
 mod metrics;
 pub mod pacing;
 mod pass;

@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::catch_up::CatchUp;
-use crate::metrics::Meter;
+use crate::meter::Meter;
 use crate::{Database, Orchestrator};
 
 /// How long a write may take to show in the watch before the next pass goes on without it.

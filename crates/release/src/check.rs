@@ -10,6 +10,8 @@ use anyhow::{Context, Result, bail};
 use ebb_api::{Error, Release};
 use tokio::process::Command;
 
+use crate::hash::{own, own_file};
+
 /// A description begins with it, so every release has it among its bytes.
 const MARK: &str = "This is a release of Ebb: ";
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
@@ -17,12 +19,12 @@ const ELF_HEADER_BYTES: usize = 64;
 
 /// What `ebb internal describe` prints.
 pub fn describe() -> String {
-    format!("{MARK}{}", serde_json::json!(crate::own()))
+    format!("{MARK}{}", serde_json::json!(own()))
 }
 
 pub(crate) fn check_bytes(program: &[u8]) -> Result<()> {
     let mut own = [0; ELF_HEADER_BYTES];
-    File::open(crate::own_file())?.read_exact(&mut own)?;
+    File::open(own_file())?.read_exact(&mut own)?;
     let Some(header) = program.first_chunk().filter(|it| it.starts_with(b"\x7fELF")) else {
         bail!(Error::refused("the file is not a Linux program"));
     };

@@ -3,7 +3,8 @@
 use ebb_api::{Error, Home, UpgradeStage};
 use ebb_protocol::format;
 
-use crate::{Programs, own};
+use crate::Programs;
+use crate::hash::own;
 
 /// Whether `ebb up --convert` has begun here, and the installation has yet to finish it.
 pub fn is_converting(home: &Home) -> bool {

@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 
+use ebb_api::Release;
 use ring::digest::{Context, SHA256};
 
 pub const HASHES_VARIABLE: &str = "EBB_HASHES";
@@ -23,7 +24,7 @@ fn known() -> MutexGuard<'static, BTreeMap<String, String>> {
 /// For a child's [`HASHES_VARIABLE`].
 pub fn known_hashes() -> String {
     // Or each child would work this one out.
-    crate::own();
+    own();
     serde_json::json!(*known()).to_string()
 }
 
@@ -50,4 +51,15 @@ pub(crate) fn hash_of(mut source: impl Read) -> io::Result<String> {
             count => hash.update(&buffer[..count]),
         }
     }
+}
+
+pub fn own() -> &'static Release {
+    static OWN: LazyLock<Release> =
+        LazyLock::new(|| Release::of_this_build(hash_of_file(own_file()).unwrap_or("unreadable".into())));
+    &OWN
+}
+
+/// This process's program, even once its file has been replaced.
+pub fn own_file() -> &'static Path {
+    Path::new("/proc/self/exe")
 }

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tokio::task::spawn_blocking;
 
 use crate::check::{check_bytes, identify};
-use crate::hash::{hash_of, hash_of_file};
+use crate::hash::{hash_of, hash_of_file, own, own_file};
 
 const PROGRAM: &str = "ebb";
 /// One that no upgrade names may have been sent just now, for a request that is yet to come.
@@ -39,7 +39,7 @@ impl Programs {
 
     /// What to execute, which for this process's own release need not be kept here.
     pub fn executable(&self, release: &Release) -> Result<PathBuf> {
-        let own = (release == crate::own()).then(|| crate::own_file().into());
+        let own = (release == own()).then(|| own_file().into());
         own.or_else(|| self.file(&release.hash)).with_context(|| format!("this machine lacks ebb {release}"))
     }
 

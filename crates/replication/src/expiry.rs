@@ -31,12 +31,11 @@ use ebb_protocol::{MemberId, ShardId, Time};
 
 pub use self::readings::MachineClock;
 pub(crate) use self::readings::{ClockMessage, Readings};
-use self::readings::{LASTS, Reading, micros};
+use self::readings::{LASTS, Reading, SECOND, agreed, micros, second_highest};
 use self::time_of_day::{Offset, TimesOfDay};
 use crate::local::{Local, Output};
 use crate::message::Message;
 
-const SECOND: Micros = 1_000_000;
 /// While keys expire, a record is logged this often. Stores give back room by it.
 const BUSY_RECORD_GAP: Micros = SECOND;
 /// The same while any key has a deadline. A power cut adds this much to their lives at most, beyond its own length.
@@ -336,22 +335,6 @@ fn ask<S, R>(local: &mut Local<S, R>, member: MemberId) {
 fn oldest_reading<S, R>(local: &Local<S, R>, replicas: &[Replica]) -> Option<Time> {
     let mut others = replicas.iter().filter(|replica| replica.member != local.me);
     others.try_fold(local.now, |oldest, it| Some(oldest.min(local.readings.of(it.member, local.now)?.asked)))
-}
-
-/// A time that two clocks may have reached: this machine's if that will do, since it alone is exact. `None` with fewer than two.
-fn agreed(own: Option<Micros>, clocks: impl Iterator<Item = Bounds> + Clone) -> Option<Micros> {
-    let Bounds { least, most } = second_highest(clocks)?;
-    Some(own.filter(|own| (least..=most).contains(own) || !Guard::TwoClocksAgree.holds()).unwrap_or(most))
-}
-
-/// The bounds of the time that two clocks have reached.
-fn second_highest(clocks: impl Iterator<Item = Bounds> + Clone) -> Option<Bounds> {
-    let second = |bound: fn(Bounds) -> Micros| {
-        let top_two =
-            |(first, second): (Option<_>, Option<_>), new| (first.max(new), second.max(first.min(new)));
-        clocks.clone().map(bound).map(Some).fold((None, None), top_two).1
-    };
-    Some(Bounds { least: second(|it| it.least)?, most: second(|it| it.most)? })
 }
 
 #[cfg(test)]

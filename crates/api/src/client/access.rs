@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::transport::{decode, exchange};
+use super::exchange::{decode, exchange};
 use super::{Client, Link, TIMEOUT};
 use crate::{
     AuditRow, CONTROLLER_PATH, Caller, ControllerCall, Gathered, Grant, Need, Query, Result, TokenRow,

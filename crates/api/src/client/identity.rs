@@ -2,8 +2,9 @@
 
 use ebb_tls::{Application, Keyring};
 
+use super::exchange::{decode, exchange};
 use super::login::Login;
-use super::transport::{Repeat, decode, exchange};
+use super::transport::Repeat;
 use super::{Client, Link, TIMEOUT};
 use crate::{
     CONTROLLER_PATH, ControllerCall, IDENTITY_PATH, IdentityCall, Issued, Outcome, Result, SharedIdentity,

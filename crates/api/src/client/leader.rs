@@ -16,8 +16,8 @@ use std::{
 use ebb_protocol::Lineage;
 use tokio::{sync::watch, task::AbortHandle, time::sleep, time::timeout};
 
+use super::exchange::{Answer, decode, exchange};
 use super::link::{Link, Location};
-use super::transport::{Answer, decode, exchange};
 use crate::{CONTROLLER_PATH, ControllerCall, ControllerList, Error, ErrorKind, LONG_POLL, Login, Result};
 
 const RETRY: Duration = Duration::from_millis(200);

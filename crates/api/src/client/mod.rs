@@ -3,6 +3,7 @@
 
 mod access;
 mod clock;
+mod exchange;
 mod identity;
 mod leader;
 mod link;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use reqwest::Method;
 use tokio::time::timeout;
 
-use super::transport::decode;
+use super::exchange::decode;
 use super::{Client, Link};
 use crate::{Error, ErrorKind, PROGRAMS_PATH, Query, Release, Result, UpgradeRow};
 

@@ -2,13 +2,13 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use reqwest::Method;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, timeout_at};
 
+use super::exchange::{Reached, decode, exchange, unanswered};
 use super::leader::Finder;
 use super::link::{Link, Location};
-use crate::{CONTROLLERS_HEADER, ControllerList, Error, ErrorKind, Login, Result};
+use crate::{ControllerList, Error, ErrorKind, Login, Result};
 
 /// How long a call waits for the controllers to elect a leader.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(8);
@@ -24,35 +24,6 @@ pub(super) enum Repeat {
 pub(super) struct Transport {
     pub finder: Arc<Finder>,
     pub login: Arc<Login>,
-}
-
-pub(super) struct Answer {
-    pub body: Result<Vec<u8>>,
-    /// As in [`CONTROLLERS_HEADER`].
-    pub controllers: Vec<SocketAddr>,
-    reached: Reached,
-}
-
-/// How far a call got.
-#[derive(Clone, Copy, PartialEq)]
-enum Reached {
-    Unsent,
-    Sent,
-    Answered,
-}
-
-impl Answer {
-    fn is(&self, kind: ErrorKind) -> bool {
-        self.body.as_ref().is_err_and(|error| error.kind == kind)
-    }
-
-    fn had_no_effect(&self) -> bool {
-        self.reached == Reached::Unsent || self.is(ErrorKind::NotLeader)
-    }
-
-    pub fn shows_no_leader(&self) -> bool {
-        self.had_no_effect() || self.is(ErrorKind::Unreachable)
-    }
 }
 
 impl Transport {
@@ -125,41 +96,4 @@ impl Transport {
         );
         Error::new(ErrorKind::Unreachable, message)
     }
-}
-
-pub(super) async fn exchange(
-    link: &Link,
-    known: &[SocketAddr],
-    path: &str,
-    body: &impl Serialize,
-    limit: Duration,
-) -> Answer {
-    let request = link.request(Method::POST, path).header(CONTROLLERS_HEADER, ControllerList::format(known));
-    let request = request.header(crate::VERSION_HEADER, ebb_protocol::format::build().version);
-    let response = match request.json(body).timeout(limit).send().await {
-        Ok(response) => response,
-        Err(error) if error.is_connect() => return unanswered(link.explain(&error), Reached::Unsent),
-        Err(error) => return unanswered(link.explain(&error), Reached::Sent),
-    };
-    let listed = response.headers().get(CONTROLLERS_HEADER).and_then(|value| value.to_str().ok());
-    let (controllers, is_success) =
-        (ControllerList::parse(listed.unwrap_or_default()), response.status().is_success());
-    let body = match response.bytes().await {
-        Ok(bytes) if is_success => Ok(bytes.into()),
-        Ok(bytes) => Err(decode(&bytes).unwrap_or_else(|garbled| garbled)),
-        Err(error) => return Answer { controllers, ..unanswered(link.explain(&error), Reached::Sent) },
-    };
-    Answer { body, controllers, reached: Reached::Answered }
-}
-
-fn unanswered(error: Error, reached: Reached) -> Answer {
-    Answer { body: Err(error), controllers: Vec::new(), reached }
-}
-
-pub(super) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    serde_json::from_slice(bytes).map_err(|error| {
-        Error::failed(format!(
-            "the orchestrator's answer makes no sense: {error}; is it the same version of ebb?"
-        ))
-    })
 }

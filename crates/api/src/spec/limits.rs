@@ -1,10 +1,13 @@
 //! What a planned change must keep to. A spec has the defaults, and a request may have its own.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::fmt;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Period, Problem, Window, problem};
+use super::problem::{Problem, problem};
+use super::units::Objective;
+use super::{Period, Window};
 use crate::{Error, Result};
 
 const LONGEST_HOLD: Period = Period(Duration::from_hours(30 * 24));
@@ -61,30 +64,5 @@ impl fmt::Display for Limits {
             self.hold.map(|it| format!("hold {it}")),
         ];
         f.write_str(&Vec::from_iter(parts.into_iter().flatten()).join("; "))
-    }
-}
-
-/// The most that a latency may be, written `50ms`, or `none`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Objective(pub Option<Period>);
-
-impl FromStr for Objective {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        match text.parse::<Period>() {
-            _ if text.trim() == "none" => Ok(Objective(None)),
-            Ok(most) if !most.0.is_zero() => Ok(Objective(Some(most))),
-            _ => Err(format!("{text:?} is not a latency; write one such as 50ms, or none")),
-        }
-    }
-}
-
-impl fmt::Display for Objective {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.0 {
-            Some(most) => most.fmt(f),
-            None => f.write_str("none"),
-        }
     }
 }

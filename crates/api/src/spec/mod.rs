@@ -3,16 +3,19 @@
 
 mod limits;
 mod parse;
+mod problem;
 mod units;
 mod window;
 
 use std::collections::BTreeMap;
 
+use self::problem::{Problem, problem};
 use ebb_protocol::{LogLevel, MemberConfig};
-pub use limits::{Limits, Objective};
+pub use limits::Limits;
 pub use parse::parse_manifests;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize, de::IgnoredAny as Ignored};
+pub use units::Objective;
 pub use units::{DrainRate, Period, Size};
 pub use window::Window;
 
@@ -401,16 +404,6 @@ impl ClusterSpec {
         }
         problem("zones", format!("zones add up to {sum}, but members is {members}; make them equal"))
     }
-}
-
-/// What is wrong with a spec, and the key to point at.
-struct Problem {
-    key: &'static str,
-    message: String,
-}
-
-fn problem(key: &'static str, message: String) -> Option<Problem> {
-    Some(Problem { key, message })
 }
 
 /// The JSON Schema of a spec file, for editors.

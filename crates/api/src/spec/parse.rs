@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::{Manifest, Problem};
+use super::Manifest;
+use super::problem::Problem;
 use crate::{Error, Result, closest};
 
 const LARGEST_FILE: usize = 4 << 20;

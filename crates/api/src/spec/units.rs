@@ -8,7 +8,7 @@ use jiff::SignedDuration;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{Objective, Window};
+use super::Window;
 
 /// A number of bytes, written `64MiB`, `50 GB` or `4096B`. It prints exactly, in the largest unit that divides it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -249,3 +249,28 @@ written_as_text!(DrainRate, { "type": ["string", "integer"], "pattern": "^(auto|
 written_as_text!(Period, { "type": "string", "examples": ["90s", "5m"] });
 written_as_text!(Objective, { "type": "string", "examples": ["50ms", "none"] });
 written_as_text!(Window, { "type": "string", "examples": ["Mon-Fri 01:00-05:00 Europe/London", "any"] });
+
+/// The most that a latency may be, written `50ms`, or `none`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Objective(pub Option<Period>);
+
+impl FromStr for Objective {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.parse::<Period>() {
+            _ if text.trim() == "none" => Ok(Objective(None)),
+            Ok(most) if !most.0.is_zero() => Ok(Objective(Some(most))),
+            _ => Err(format!("{text:?} is not a latency; write one such as 50ms, or none")),
+        }
+    }
+}
+
+impl fmt::Display for Objective {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0 {
+            Some(most) => most.fmt(f),
+            None => f.write_str("none"),
+        }
+    }
+}

@@ -2,6 +2,7 @@
 
 use ebb_api::{Diagnosis, Flag, MemberLoad, Serving, Symptoms};
 
+use super::title::title;
 use super::units::{micros, or_dash, percent, some_of};
 use super::{Facts, indent, table};
 
@@ -62,7 +63,7 @@ pub fn text(Diagnosis { findings, symptoms }: &Diagnosis) -> String {
     facts.add_all("Clients", serving(&status.serving));
     let reported = status.waiting_on.iter().chain(&status.warnings);
     facts.add_all("Status says", reported.cloned());
-    let mut text = format!("{}{}", super::status::title(status), facts.indented());
+    let mut text = format!("{}{}", title(status), facts.indented());
     let suffers = status.serving.flags.iter().any(|flag| *flag != Flag::NearlyFull) || !status.database_up;
     for (place, finding) in findings.iter().enumerate() {
         let mut facts = Facts::default();

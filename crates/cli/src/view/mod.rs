@@ -12,6 +12,7 @@ pub mod lists;
 pub mod load;
 pub mod rollout;
 pub mod status;
+mod title;
 pub mod traffic;
 pub mod units;
 

@@ -1,8 +1,9 @@
 //! Status answers four questions, in this order: is my data safe, how do clients fare, how long will this take,
 //! and what is it waiting for?
 
-use ebb_api::{Blocker, Drain, MemberStatus, RolloutRow, Safety, ShardCounts, Stage, State, Status};
+use ebb_api::{Blocker, Drain, MemberStatus, RolloutRow, Safety, ShardCounts, Stage, Status};
 
+use super::title::{state, title};
 use super::units::{bar, bytes, count, estimate, micros, or_dash, percent, seconds, some_of, time, yes_no};
 use super::{Facts, diagnosis, indent, rollout, table};
 
@@ -115,25 +116,6 @@ pub fn line(status: &Status) -> String {
 pub fn converged(status: &Status, waited: &str) -> String {
     let (members, shards) = (count(status.members.len(), "member"), count(status.shards.total, "shard"));
     format!("{} converged after {waited}: {members}, {shards} with 3 copies in 3 zones\n", status.name)
-}
-
-pub(super) fn title(status: &Status) -> String {
-    format!("{}: {} (generation {})\n", status.name, state(status), status.generation)
-}
-
-fn state(status: &Status) -> &'static str {
-    match status.state {
-        State::Deleted => "deleted, volumes kept",
-        State::Creating => "being created",
-        State::Down => "database down",
-        State::Unreachable => "UNREACHABLE",
-        State::RefusingWrites => "REFUSING WRITES",
-        State::Paused => "PAUSED",
-        State::RolledBack => "ROLLED BACK",
-        State::Blocked => "BLOCKED",
-        State::Converging => "converging",
-        State::Converged => "converged",
-    }
 }
 
 fn safety(status: &Status) -> &'static str {

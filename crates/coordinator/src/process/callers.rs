@@ -8,16 +8,13 @@ use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
 
-use super::service::{Event, Events};
+use super::events::{CallerId, Event, Events};
 use super::shared::Task;
 use crate::quorum::Input;
 
 /// Pulses go out in up to this many groups, so that the leader wakes for a group and not for each.
 const PULSE_GROUPS: u32 = 5;
 const NEIGHBOURS_IN_A_GROUP: u32 = 100;
-
-/// Names a connection, and the session on it.
-pub(super) type CallerId = u64;
 
 struct Caller {
     frames: mpsc::UnboundedSender<Vec<u8>>,

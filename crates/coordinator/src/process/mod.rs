@@ -3,6 +3,7 @@
 
 mod callers;
 mod directory;
+mod events;
 mod lineage;
 mod link;
 mod peers;

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use super::directory::DirectoryFile;
-use super::service::{Event, Events};
+use super::events::{Event, Events};
 use super::shared::{Shared, Task};
 use crate::quorum::{Input, PeerMessage, RaftInput};
 

@@ -1,25 +1,24 @@
 //! The coordinator's thread: it carries inputs to the [`Coordinator`] and its outputs away.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{io, thread};
 
 use ebb_consensus::io::Disk;
-use ebb_net::admin::{DirectCall, DirectReply};
+use ebb_net::admin::DirectReply;
 use ebb_net::leader::{FromLeader, Greeting};
 use ebb_net::search::Whereabouts;
 use ebb_net::{Channel, Handshake, NetError, Socket, Stream};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::AdminRequest;
 use ebb_protocol::control::Report;
 use ebb_protocol::launch::{COORDINATOR_HIGH_WATER, TAKEN_OVER};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use super::callers::{CallerId, Callers};
+use super::callers::Callers;
+use super::events::{Event, Events};
 use super::peers::Peers;
 use super::shared::{Shared, log_path, stop_process};
 use crate::quorum::{Coordinator, Input, Output, RaftInput, RaftOutput, Settings, Write};
@@ -31,25 +30,6 @@ const LONGEST_GATHERING: Duration = Duration::from_millis(5);
 const NICENESS: i32 = -5;
 
 type Arrival = (Handshake, Socket);
-
-#[allow(clippy::large_enum_variant, reason = "nearly every event is an input")]
-pub(super) enum Event {
-    Input(Input),
-    Announced(MemberId, SocketAddr),
-    Request(CallerId, AdminRequest),
-    HungUp(CallerId, Channel),
-    Direct(DirectCall, oneshot::Sender<DirectReply>),
-}
-
-#[derive(Clone)]
-pub(super) struct Events(mpsc::UnboundedSender<Event>);
-
-impl Events {
-    pub fn send(&self, event: Event) {
-        // Nobody listens only while the thread is ending.
-        let _ = self.0.send(event);
-    }
-}
 
 /// It runs a coordinator for as long as one is needed, and again for the next caller, so that none is turned away.
 /// Dropping it ends the thread, and waits until the files are no longer in use.

@@ -9,7 +9,7 @@ use ebb_protocol::operation::Operation;
 use ebb_resp::{KeyState, Request, Step};
 
 use super::arrival::digest;
-use super::watching::RedirectedWatches;
+use super::watching::{LEFT_BEHIND, RedirectedWatches, slot_of};
 use super::{Backend, Connection, Socket};
 use crate::forward::Tag;
 use crate::moves::{
@@ -17,8 +17,6 @@ use crate::moves::{
 };
 use crate::ranking::Source;
 
-pub const LEFT_BEHIND: &[u8] =
-    b"-UNCERTAIN not run: this client may have left a watch on another connection; start the transaction again, from its WATCH if it had one\r\n";
 const MAY_BE_RESENT: &[u8] =
     b"-UNCERTAIN this client may have left a watch on another connection, where this transaction may have run; it was not run here\r\n";
 const UNNOTED: &[u8] =
@@ -278,8 +276,4 @@ impl Watching {
     pub fn inherited(has_had_a_transaction: bool) -> Self {
         Self { inquired: [false, has_had_a_transaction].map(Inquired::inherited), ..Self::default() }
     }
-}
-
-pub(super) fn slot_of(transaction: &Request) -> Option<u16> {
-    (!transaction.has_no_key()).then(|| transaction.slot())
 }

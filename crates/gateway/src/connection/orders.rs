@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+/// How long a sealed gateway's hand-over waits for the gateway to leave the map.
 pub const LONGEST_WITHDRAWAL: Duration = Duration::from_millis(750);
 
 /// How far the hand-over of one client address has come.

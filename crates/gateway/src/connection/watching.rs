@@ -10,11 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use super::arrival::digest;
 use super::departure::State;
-use super::lost_watches::{LEFT_BEHIND, slot_of};
 use super::redirecting::RELOAD;
 use super::verdict::Gate;
 use super::{Backend, Connection, Socket};
 
+pub const LEFT_BEHIND: &[u8] =
+    b"-UNCERTAIN not run: this client may have left a watch on another connection; start the transaction again, from its WATCH if it had one\r\n";
 const MOVING: &[u8] =
     b"-UNCERTAIN not run: this client is being moved to another gateway, which no watch can follow; start again from WATCH\r\n";
 
@@ -173,4 +174,8 @@ impl<S: Socket> Connection<S> {
             gate => gate,
         }
     }
+}
+
+pub(super) fn slot_of(transaction: &Request) -> Option<u16> {
+    (!transaction.has_no_key()).then(|| transaction.slot())
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use ebb_protocol::operation::SMALL_REPLY_BYTES;
 
-use super::RequestId;
+use super::ids::RequestId;
 
 /// The bytes of a client's replies that its socket has not taken.
 #[derive(Clone, Copy, Default)]

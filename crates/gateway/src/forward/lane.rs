@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::SMALL_REPLY_BYTES;
 
-use super::RequestId;
+use super::ids::RequestId;
 
 /// How many writes a lane may have open at the risk of previews, until replies show their size.
 const FIRST_RISKS: usize = 16;

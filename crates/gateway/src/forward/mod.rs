@@ -29,6 +29,7 @@
 mod admission;
 mod credit;
 mod crowd;
+mod ids;
 mod lane;
 mod link;
 mod redirects;
@@ -54,6 +55,8 @@ use serde::Serialize;
 use self::admission::Burst;
 use self::credit::Credit;
 pub use self::credit::Unread;
+use self::ids::RequestId;
+pub use self::ids::{ClientId, Tag};
 use self::lane::Lane;
 use self::link::{Action, Arrival, Link};
 use self::redirects::Redirects;
@@ -99,12 +102,6 @@ impl Patience {
         Self { usual, without_zones: usual, is_renewed: true, is_for_all: false }
     }
 }
-
-/// The caller's name for a connection, which it may use again after [`Forwarder::close`].
-pub type ClientId = u64;
-/// The caller's name for one of a connection's requests.
-pub type Tag = u64;
-type RequestId = u64;
 
 /// A request's place in what its client has sent in one go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use ebb_protocol::Time;
 use rustc_hash::FxHashMap;
 
-use super::RequestId;
+use super::ids::RequestId;
 use crate::wire::Verdict;
 
 /// It is alive until each of a connection's strays is settled, or at least until they have expired.

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use ebb_protocol::operation::{MANY_DEDUP_RECORDS, Session, Stamp, TOO_FEW_ZONES, Turn};
 use ebb_protocol::{MemberId, Time};
 
-use super::RequestId;
+use super::ids::RequestId;
 use super::link::next_try;
 
 /// A shard keeps a deduplication record until its place is needed again. Past this size, or if they are many, it is

@@ -16,8 +16,8 @@ use std::time::Duration;
 use ebb_protocol::{MemberId, Time};
 use rustc_hash::FxHashMap;
 
-use super::RequestId;
 use super::crowd::Crowd;
+use super::ids::RequestId;
 
 /// The time that a request should spend with its member. In an overload it is held for as long again.
 const TARGET: Duration = Duration::from_millis(250);

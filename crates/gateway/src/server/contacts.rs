@@ -1,6 +1,7 @@
 //! Reaches a cluster's members, off the event loops' threads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, PoisonError};
@@ -14,6 +15,7 @@ use ebb_protocol::{BootId, MemberId};
 use futures::{FutureExt, TryFutureExt};
 use rand::seq::SliceRandom;
 use serde::de::DeserializeOwned;
+use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -457,4 +459,16 @@ impl Contacts {
             contacts.loops.tell(asker, Event::Redialled(member, link));
         });
     }
+}
+
+/// Opens a connection for letters.
+pub async fn log_in(contacts: &Contacts, to: SocketAddr) -> Result<Stream, NetError> {
+    let socket = contacts.endpoint.dial_gateway(to).await;
+    if matches!(&socket, Err(NetError::Io(error)) if error.kind() == io::ErrorKind::ConnectionRefused) {
+        contacts.post.moves(|moves, now| moves.note_death(to, now));
+    }
+    let login = ebb_resp::command(&["AUTH", ebb_protocol::users::GATEWAY_USER, &contacts.post.password]);
+    let mut socket = socket?;
+    socket.write_all(&login).await?;
+    Ok(socket)
 }

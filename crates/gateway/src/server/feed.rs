@@ -21,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, interval, sleep, timeout, timeout_at};
 
 use super::contacts::{Contacts, Line};
+use super::probe::gap_if_unknown;
 use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question, View, ViewChanges, Welcome};
 use super::{Members, Role, probe};
 
@@ -41,10 +42,6 @@ const LONGEST_GAP_BETWEEN_OTHERS: Duration = Duration::from_secs(2);
 const ASKED_AT_ONCE: usize = 8;
 /// A gateway goes through every member at each change, so a large cluster's are asked for less often.
 const VIEW_GAP_PER_MEMBER: Duration = Duration::from_micros(50);
-/// The same for a gateway that no client knows. Each view costs it and its member work for every member, so with this gap
-/// a second of change costs them the same at any size.
-const UNKNOWN_GAP_PER_MEMBER: Duration = Duration::from_millis(3);
-const LONGEST_UNKNOWN_GAP: Duration = Duration::from_secs(6);
 /// A member drops what it is told while it has no session with the coordinators.
 const REPEAT_UNPLACED_EVERY: Duration = Duration::from_millis(100);
 /// A line for new addresses is closed once none has come for this long.
@@ -58,10 +55,6 @@ pub async fn run(contacts: Arc<Contacts>) {
         probe::run(&contacts),
         check_in_with_local_members(&contacts)
     );
-}
-
-pub(super) fn gap_if_unknown(members: usize) -> Duration {
-    LONGEST_UNKNOWN_GAP.min(UNKNOWN_GAP_PER_MEMBER * members as u32)
 }
 
 fn has_a_table(contacts: &Contacts) -> bool {

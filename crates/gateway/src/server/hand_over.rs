@@ -1,12 +1,11 @@
 //! Drives a service's [`HandOver`] and its [`Moves`](crate::moves::Moves), and carries their letters to other gateways.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ebb_net::{NetError, Stream};
+use ebb_net::NetError;
 use futures::FutureExt;
 use futures::future::{join, join_all, join3};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 
 use super::Event;
-use super::contacts::Contacts;
+use super::contacts::{Contacts, log_in};
 use super::post::notes::{self, Queues};
 use super::post::scripts;
 use crate::hand_over::{HandOver, Plan, Purpose};
@@ -150,18 +149,6 @@ fn post(contacts: &Arc<Contacts>, letters: impl IntoIterator<Item = Letter>) -> 
         tokio::spawn(async move { drop(timeout(DELIVER_WITHIN, deliver(&contacts, to, letters)).await) })
     };
     by_gateway.into_iter().map(send).collect()
-}
-
-/// Opens a connection for letters.
-pub async fn log_in(contacts: &Contacts, to: SocketAddr) -> Result<Stream, NetError> {
-    let socket = contacts.endpoint.dial_gateway(to).await;
-    if matches!(&socket, Err(NetError::Io(error)) if error.kind() == io::ErrorKind::ConnectionRefused) {
-        contacts.post.moves(|moves, now| moves.note_death(to, now));
-    }
-    let login = ebb_resp::command(&["AUTH", ebb_protocol::users::GATEWAY_USER, &contacts.post.password]);
-    let mut socket = socket?;
-    socket.write_all(&login).await?;
-    Ok(socket)
 }
 
 async fn deliver(contacts: &Contacts, to: SocketAddr, letters: Vec<Letter>) -> Result<(), NetError> {

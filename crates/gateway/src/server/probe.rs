@@ -21,9 +21,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Role;
 use super::contacts::Contacts;
-use super::feed::gap_if_unknown;
 use super::view::{CLIENT_GATEWAYS, MemberView, Outlook, View};
 
+/// The same for a gateway that no client knows. Each view costs it and its member work for every member, so with this gap
+/// a second of change costs them the same at any size.
+pub(super) const UNKNOWN_GAP_PER_MEMBER: Duration = Duration::from_millis(3);
+pub(super) const LONGEST_UNKNOWN_GAP: Duration = Duration::from_secs(6);
 const PAUSE: Duration = Duration::from_millis(500);
 const ANSWER_WITHIN: Duration = Duration::from_millis(1500);
 const PROBED_AT_ONCE: usize = 32;
@@ -243,6 +246,10 @@ async fn ask(address: SocketAddr) -> Option<Readiness> {
     stream.write_all(b"PING\r\n").await.ok()?;
     BufReader::new(stream.take(LONGEST_ANSWER)).read_line(&mut refusal).await.ok()?;
     Readiness::of_refusal(refusal.strip_prefix('-')?.trim_end())
+}
+
+pub(super) fn gap_if_unknown(members: usize) -> Duration {
+    LONGEST_UNKNOWN_GAP.min(UNKNOWN_GAP_PER_MEMBER * members as u32)
 }
 
 #[cfg(test)]

@@ -82,7 +82,7 @@ pub(crate) fn folders_of_hosts(home: &Home) -> impl Iterator<Item = PathBuf> + u
 pub(crate) fn remembered_ports(home: &Home) -> Vec<(u16, PathBuf)> {
     let mut ports = Vec::new();
     for folder in folders_of_hosts(home).chain([endpoint_folder(home)]) {
-        ports.extend(super::metrics::remembered_port(&folder));
+        ports.extend(remembered_metrics_port(&folder));
         for (cluster, served) in remembered(&folder) {
             let owner = port_owners(&folder).join(&cluster);
             // A power cut may have taken it.
@@ -94,4 +94,15 @@ pub(crate) fn remembered_ports(home: &Home) -> Vec<(u16, PathBuf)> {
         }
     }
     ports
+}
+
+/// With its owner.
+pub(super) fn remembered_metrics_port(gateway_folder: &Path) -> Option<(u16, PathBuf)> {
+    let folder = metrics_folder(gateway_folder);
+    Some((files::read_json(&folder.join("port")).ok()?, folder))
+}
+
+/// It holds the files, and the port is reserved for as long as it exists.
+pub(super) fn metrics_folder(gateway_folder: &Path) -> PathBuf {
+    gateway_folder.join("metrics")
 }

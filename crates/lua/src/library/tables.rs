@@ -4,9 +4,10 @@
 
 use mlua::{Function, Lua, Result, Table, Value};
 
-use super::VIEWS;
 use crate::call::{Call, Library};
 
+/// The name in Lua's registry of the table that has each read-only view as a key.
+pub(crate) const VIEWS: &str = "views";
 /// As Lua's stack allows.
 const MOST_RESULTS: i64 = 8000;
 

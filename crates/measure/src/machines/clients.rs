@@ -9,7 +9,7 @@ use itertools::Itertools;
 use tokio::time::sleep;
 
 use super::command::Ebb;
-use super::worker::{Reply, Request, Results};
+use super::messages::{Reply, Request, Results};
 use super::workers::Workers;
 
 /// Five writes to a read.

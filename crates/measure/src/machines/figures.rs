@@ -3,8 +3,8 @@
 use itertools::Itertools;
 use serde::Serialize;
 
+use super::messages::Results;
 use super::resize::Resize;
-use super::worker::Results;
 use crate::Figure;
 use crate::figure::{median, slowest};
 

@@ -17,7 +17,7 @@ use rand::seq::SliceRandom;
 use rustix::fs::OFlags;
 use tempfile::TempDir;
 
-use super::worker::{Reply, Request};
+use super::messages::{Reply, Request};
 use super::workers::Workers;
 
 const PIECE_BYTES: u64 = 128 << 20;

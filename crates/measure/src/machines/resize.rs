@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use super::command::{Drain, Ebb, Member, NAME, Status};
-use super::worker::Request;
+use super::messages::Request;
 use super::workers::Workers;
 
 const WINDOW: Duration = Duration::from_secs(5);

@@ -8,14 +8,12 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use ebb::output::note;
-use ebb_check::{Bench, Distribution, Report, Workload};
-use serde::{Deserialize, Serialize};
+use ebb_check::Bench;
 
-use super::crowd::{Crowd, RunningGateway};
-use super::gauge::Reading;
+use super::crowd::RunningGateway;
+use super::messages::{Greeting, Reply, Request, Results, VERSION};
 use super::plain_copy::{self, Source};
-
-pub const VERSION: u32 = 4;
+use super::reading::Reading;
 
 #[derive(Args)]
 pub struct Options {
@@ -34,51 +32,6 @@ pub struct Options {
     /// The port that the plain copy is sent from [default: any]
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     port: u16,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Greeting {
-    pub version: u32,
-    pub host: Option<String>,
-}
-
-/// One line of JSON each. All but `Start` and `Phase` get a reply.
-#[derive(Serialize, Deserialize)]
-pub enum Request {
-    Preload { url: String, bulk: Vec<Workload>, load: Box<Workload> },
-    Connect(Box<Crowd>),
-    Gauge,
-    Start(String),
-    Phase(String),
-    Finish,
-    Offer { pieces: u64 },
-    Fetch { from: Vec<SocketAddr> },
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum Reply {
-    Loaded,
-    /// One for each address.
-    Finished(Vec<Results>),
-    Gauged(Reading),
-    Offering(SocketAddr),
-    Fetched {
-        seconds: f64,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Results {
-    pub bulk: Vec<Report>,
-    pub load: Report,
-    /// One for each of the load's phases.
-    pub distributions: Vec<Distribution>,
-}
-
-impl Results {
-    pub fn reports(&self) -> impl Iterator<Item = &Report> {
-        self.bulk.iter().chain([&self.load])
-    }
 }
 
 /// What a worker keeps during one run.

@@ -10,7 +10,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
-use super::worker::{Greeting, Reply, Request, VERSION};
+use super::messages::{Greeting, Reply, Request, VERSION};
 
 /// Workers dial every second, so after this long without a new one all have.
 const QUIET: Duration = Duration::from_secs(3);

@@ -3,7 +3,8 @@
 use ebb_api::{Cause, Finding, MemberLoad, Symptoms};
 use ebb_protocol::waits::SlowPart;
 
-use super::{Weight, finding, is_strained, percent, place, sidelinings, time, wait_for_processors};
+use super::findings::{Weight, finding, is_strained, place, sidelinings, wait_for_processors};
+use super::{percent, time};
 use crate::rates::median;
 
 /// A sound disk takes a few milliseconds, and busy logs leave up to 7 ms between syncs.

@@ -3,7 +3,8 @@
 use ebb_api::words::bytes;
 use ebb_api::{Cause, Finding, Symptoms};
 
-use super::{Weight, finding, is_strained, time};
+use super::findings::{Weight, finding, is_strained};
+use super::time;
 
 /// Less than this slows no sound disk or link. It is for all members together.
 const HEAVY_BYTES_PER_SECOND: u64 = 16 << 20;

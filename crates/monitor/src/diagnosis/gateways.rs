@@ -3,8 +3,8 @@
 use ebb_api::words::list;
 use ebb_api::{Cause, Finding, GatewayLoad, Symptoms};
 
-use super::processors::is_saturated;
-use super::{Weight, finding, is_strained, percent};
+use super::findings::{Weight, finding, is_saturated, is_strained};
+use super::percent;
 
 pub(super) fn silent(symptoms: &Symptoms) -> Option<(Weight, Finding)> {
     let silent = &symptoms.status.serving.silent_gateways;

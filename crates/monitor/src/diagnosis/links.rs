@@ -6,7 +6,8 @@ use ebb_api::words::list;
 use ebb_api::{Cause, Finding, MemberLoad, Symptoms};
 use ebb_protocol::waits::SlowPart;
 
-use super::{Weight, finding, is_strained, place, sidelinings, time, wait_for_processors};
+use super::findings::{Weight, finding, is_strained, place, sidelinings, wait_for_processors};
+use super::time;
 use crate::rates::median;
 
 /// Zones of one region are a millisecond or two apart.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ebb_api::words::{count, list};
 use ebb_api::{Cause, Finding, Flag, Symptoms};
 
-use super::{Weight, finding, is_strained};
+use super::findings::{Weight, finding, is_strained};
 
 pub(super) fn find(symptoms: &Symptoms) -> Option<(Weight, Finding)> {
     let status = &symptoms.status;

@@ -3,7 +3,8 @@
 use ebb_api::words::count;
 use ebb_api::{Cause, Finding, MemberLoad, ProcessLoad, Symptoms};
 
-use super::{Weight, finding, is_strained, percent, place, tags, time};
+use super::findings::{Weight, finding, is_saturated, is_strained, place};
+use super::{percent, tags, time};
 use crate::rates::median;
 
 /// A request passes through this many event loops, of gateways, its primary and a replica, and waits at each.
@@ -12,12 +13,6 @@ const HOPS: u64 = 6;
 const SHORT: f64 = 0.15;
 /// Waits that add less to a request are named only if nothing else explains slow requests.
 const NOTICED_MICROS: u64 = 10_000;
-const SATURATED: f64 = 0.8;
-
-/// It never rests, and mostly because of its own work.
-pub(super) fn is_saturated(process: &ProcessLoad) -> bool {
-    process.running + process.waiting >= SATURATED && process.running > process.waiting
-}
 
 pub(super) fn find(symptoms: &Symptoms) -> Vec<(Weight, Finding)> {
     Vec::from_iter(starved(symptoms, NOTICED_MICROS).into_iter().chain(saturated(symptoms)))

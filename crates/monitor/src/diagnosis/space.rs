@@ -6,7 +6,8 @@ use ebb_api::words::{bytes, list};
 use ebb_api::{Cause, Finding, MemberStatus, Safety, Symptoms};
 use ebb_protocol::capacity::Limit;
 
-use super::{Weight, finding, percent};
+use super::findings::{Weight, finding};
+use super::percent;
 use crate::serving::{fullness, is_nearly_full};
 
 const DISKS_SHOWN: usize = 3;

@@ -2,8 +2,8 @@
 
 use ebb_api::{Cause, Finding, MemberLoad, Symptoms, TagLoad};
 
-use super::processors::is_saturated;
-use super::{Weight, finding, percent};
+use super::findings::{Weight, finding, is_saturated};
+use super::percent;
 use crate::rates::median;
 
 /// Any member can serve this much, so a tag with less is of no concern.

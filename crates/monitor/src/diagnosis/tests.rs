@@ -1,6 +1,9 @@
 use std::time::Duration;
 
-use ebb_api::{Drain, GatewayLoad, MemberStatus, Operation, ProcessLoad, Serving, Status, TagLoad};
+use ebb_api::{
+    Cause, Drain, Flag, GatewayLoad, MemberLoad, MemberStatus, Operation, ProcessLoad, Serving, Status,
+    TagLoad,
+};
 use ebb_protocol::capacity::{DiskSpace, Usage};
 use ebb_protocol::waits::{SlowPart, Slowness};
 

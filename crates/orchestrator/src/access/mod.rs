@@ -1,18 +1,17 @@
 //! Lets a call in or denies it, and has either written to the audit.
 
 mod local_gateways;
-mod policy;
 mod ports;
 mod tokens;
 mod users;
 
 use std::time::Duration;
 
+use crate::core::policy;
 use ebb_api::{
     AuditOutcome, AuditRow, Caller, Command, Error, ErrorKind, Grant, Need, Outcome, Request, Result,
     Selection, TokenCommand,
 };
-pub use policy::{check, check_right, covers};
 pub use tokens::{Currency, HomeTokens};
 
 use crate::{core::Author, service::Service};

@@ -30,6 +30,7 @@ mod maintenance;
 mod observations;
 mod operate;
 mod operator_pod;
+pub(crate) mod policy;
 mod provenance;
 mod rebalance;
 mod rebase;

@@ -3,7 +3,7 @@
 
 use ebb_api::{ClusterRecord, Join, RecordKey, RequestRecord, Subject, Volume, VolumeLabel};
 
-use super::{Transaction, conversion::records_in};
+use super::Transaction;
 
 pub(super) const ADVICE_ON_UNSIGNED: &str =
     "if a release before 0.5.0 ran last, run `ebb down` and `ebb up --convert` on the control machine";
@@ -55,4 +55,8 @@ impl Transaction<'_> {
             self.warn(None, "UnsignedRecords", message);
         }
     }
+}
+
+pub(super) fn records_in(join: &Join) -> impl Iterator<Item = RequestRecord> {
+    join.records.iter().cloned().chain(join.volumes.iter().flat_map(VolumeLabel::records))
 }

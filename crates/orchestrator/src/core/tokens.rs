@@ -10,6 +10,7 @@ use rand::distr::{Alphanumeric, SampleString};
 
 use ebb_protocol::users::Verifier;
 
+use super::policy;
 use super::{Core, Transaction, commands::said};
 
 /// Keepers save them all with each request, and a revoked one's name must stay.
@@ -97,7 +98,7 @@ impl Transaction<'_> {
 
     pub(super) fn check_grant(&self, name: &str, need: &Need) -> Result<()> {
         let grant = self.objects().token(name).map(|it| it.grant.clone()).or_else(|| grant_in_homes(name));
-        grant.map_or(Ok(()), |grant| crate::access::check(&grant, need, self.objects()))
+        grant.map_or(Ok(()), |grant| policy::check(&grant, need, self.objects()))
     }
 
     /// An expiry is stored, so that no clock can undo it.

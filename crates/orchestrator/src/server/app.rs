@@ -6,9 +6,9 @@ use ebb_api::{Caller, Grant};
 use jiff::Timestamp;
 use tokio::sync::Semaphore;
 
-use crate::access;
 use crate::access::{Access, HomeTokens};
 use crate::controller::Controller;
+use crate::core::policy;
 use crate::service::Service;
 
 pub(super) const LARGEST_BODY: usize = 16 << 20;
@@ -32,7 +32,7 @@ impl App {
     pub(super) fn covered<T>(&self, mut rows: Vec<T>, clusters_of: impl Fn(&T) -> Vec<&str>) -> Vec<T> {
         if self.grant.selector.is_some() {
             let objects = &self.service.feed.read().objects;
-            rows.retain(|row| clusters_of(row).iter().all(|name| access::covers(&self.grant, name, objects)));
+            rows.retain(|row| clusters_of(row).iter().all(|name| policy::covers(&self.grant, name, objects)));
         }
         rows
     }

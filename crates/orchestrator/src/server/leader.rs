@@ -17,8 +17,9 @@ use tokio::time::{Instant, timeout_at};
 
 use super::app::{App, Front, LARGEST_BODY};
 use crate::{
-    access::{Access, check_right},
+    access::Access,
     controller::{Standing, Term},
+    core::policy::check_right,
     replica::not_leader,
 };
 

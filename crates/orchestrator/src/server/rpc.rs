@@ -19,6 +19,7 @@ use super::certified::{Applicant, Generation};
 use super::gate::{Routes, by_body};
 use super::replies::{failure, json, unreadable};
 use super::retired;
+use crate::core::policy;
 
 /// Enough for a gateway's list of 60,000 clients.
 const MOST_QUERY_BYTES: usize = 16 << 20;
@@ -155,7 +156,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
             let mut delta = service.changes(&filter, after, wait).await?;
             // Judged after the wait. The watch of everything has every cluster's key.
             let right = if filter == Filter::All { Right::OperatorHost } else { Right::AnyHost };
-            if crate::access::check(&app.grant, &Need::new(right, "watch"), &view().objects).is_err() {
+            if policy::check(&app.grant, &Need::new(right, "watch"), &view().objects).is_err() {
                 delta.changes.retain(|change| !matches!(change, Change::Secret(..) | Change::Request(..)));
             }
             json(delta)

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ebb_protocol::expiry::{Bounds, Micros};
+use ebb_protocol::guard::Guard;
 use ebb_protocol::{BootId, MemberId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::timing;
 
+pub(crate) const SECOND: Micros = 1_000_000;
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// A reading is carried forward on this machine's own clock, which could jump too.
 pub(super) const LASTS: Duration = Duration::from_secs(5);
@@ -178,4 +180,20 @@ impl Readings {
             }
         }
     }
+}
+
+/// A time that two clocks may have reached: this machine's if that will do, since it alone is exact. `None` with fewer than two.
+pub(crate) fn agreed(own: Option<Micros>, clocks: impl Iterator<Item = Bounds> + Clone) -> Option<Micros> {
+    let Bounds { least, most } = second_highest(clocks)?;
+    Some(own.filter(|own| (least..=most).contains(own) || !Guard::TwoClocksAgree.holds()).unwrap_or(most))
+}
+
+/// The bounds of the time that two clocks have reached.
+pub(crate) fn second_highest(clocks: impl Iterator<Item = Bounds> + Clone) -> Option<Bounds> {
+    let second = |bound: fn(Bounds) -> Micros| {
+        let top_two =
+            |(first, second): (Option<_>, Option<_>), new| (first.max(new), second.max(first.min(new)));
+        clocks.clone().map(bound).map(Some).fold((None, None), top_two).1
+    };
+    Some(Bounds { least: second(|it| it.least)?, most: second(|it| it.most)? })
 }

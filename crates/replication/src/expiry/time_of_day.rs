@@ -8,7 +8,7 @@
 use ebb_protocol::expiry::{Bounds, ClockRecord, Micros, Skew};
 use ebb_protocol::format::{Feature, Features};
 
-use super::{SECOND, agreed};
+use super::readings::{SECOND, agreed};
 
 /// The offset stays as it is within this, so that `PEXPIRETIME` gives back what `PEXPIREAT` was given.
 const JITTER: Micros = SECOND / 100;

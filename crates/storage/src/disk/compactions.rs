@@ -9,7 +9,6 @@ use ebb_protocol::sharding::Sharding;
 
 use super::DiskStore;
 use super::garbage::DELETED_RATIO;
-use super::housekeeping::Activity;
 use super::jobs::{CompactionPlan, Lane, Subject};
 use super::table::Fault;
 use super::tree::Run;
@@ -242,4 +241,13 @@ impl DiskStore {
             }
         }
     }
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Activity {
+    #[default]
+    Writing,
+    NoneSinceTick,
+    /// Nothing was written between two ticks, so memory is being given back.
+    Quiet,
 }

@@ -9,7 +9,7 @@ use ebb_protocol::log::EntryId;
 use ebb_protocol::store::Store;
 
 use super::DiskStore;
-use super::housekeeping::Activity;
+use super::compactions::Activity;
 use super::jobs::{FlushInput, FlushPlan, Flushed, Lane, Subject};
 use super::log::record::Record;
 use super::table::Fault;

@@ -10,7 +10,7 @@ use ebb_protocol::store::{PendingRead, Store};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::DiskStore;
-use super::compactions::CompactionPolicy;
+use super::compactions::{Activity, CompactionPolicy};
 use super::garbage::Debt;
 use super::governor::GOVERNOR;
 use super::jobs::{Lane, Report, Subject};
@@ -36,15 +36,6 @@ const DEBT_WINDOWS: (u64, u64) = (1, 4);
 /// Compactions pay that debt without a report.
 const DEBT_LOOK_GAP: Duration = Duration::from_millis(50);
 const LIVE_BYTES_PER_TRASH_BYTE: u64 = 12;
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Activity {
-    #[default]
-    Writing,
-    NoneSinceTick,
-    /// Nothing was written between two ticks, so memory is being given back.
-    Quiet,
-}
 
 #[derive(Default)]
 pub struct Housekeeping {

@@ -70,10 +70,11 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{ReadError, Store, SyncId};
 use ebb_protocol::{DiskId, ShardId};
 
+use self::compactions::Activity;
 pub use self::copy::Export;
 pub use self::copy_socket::CopySocket;
 use self::flushes::Flushes;
-use self::housekeeping::{Activity, CATCH_UP_SLICE_BYTES, Housekeeping};
+use self::housekeeping::{CATCH_UP_SLICE_BYTES, Housekeeping};
 pub use self::import::{Admission, DiskCopy, Import, Unlimited};
 use self::jobs::Jobs;
 use self::log::record::Record;

@@ -19,8 +19,9 @@ use ebb_protocol::store::{
 use ebb_protocol::value::{Metadata, Part, Span, Value};
 use ebb_protocol::{BootId, DiskId, ShardId};
 
+use super::compactions::Activity;
 use super::entry::StoredEntry;
-use super::housekeeping::{Activity, CATCH_UP_SLICE_BYTES};
+use super::housekeeping::CATCH_UP_SLICE_BYTES;
 use super::log::record::Record;
 use super::replica::Replica;
 use super::tree::Tree;

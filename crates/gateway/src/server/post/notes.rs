@@ -17,8 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::moves::{Author, DELIVER_WITHIN, Letter, Message, Note, NoteMessage, REMEMBERED_FOR};
 use crate::server::Role;
-use crate::server::contacts::Contacts;
-use crate::server::hand_over::log_in;
+use crate::server::contacts::{Contacts, log_in};
 
 const MOST_QUEUED: usize = 1024;
 const IDLE_AFTER: Duration = Duration::from_millis(300);

@@ -14,8 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::server::Role;
-use crate::server::contacts::Contacts;
-use crate::server::hand_over::log_in;
+use crate::server::contacts::{Contacts, log_in};
 
 const AT_ONCE: usize = 16;
 const SEND_WITHIN: Duration = Duration::from_secs(2);

@@ -32,7 +32,7 @@ use tokio_rustls::TlsAcceptor;
 use tracing::{info, warn};
 
 use self::viewers::Viewers;
-use super::folder::Served;
+use super::folder::{Served, metrics_folder, remembered_metrics_port};
 use crate::files;
 use crate::ports::{LEAST_PORTS_FOR_BLOCKS, Ports};
 use crate::runtime::off_thread;
@@ -60,17 +60,6 @@ pub(super) struct HostMetrics {
     pub address: Cell<Option<SocketAddr>>,
 }
 
-/// It holds the files, and the port is reserved for as long as it exists.
-fn own_folder(gateway_folder: &Path) -> PathBuf {
-    gateway_folder.join("metrics")
-}
-
-/// With its owner.
-pub(super) fn remembered_port(gateway_folder: &Path) -> Option<(u16, PathBuf)> {
-    let folder = own_folder(gateway_folder);
-    Some((files::read_json(&folder.join("port")).ok()?, folder))
-}
-
 impl HostMetrics {
     /// It returns at once if the range of ports is narrow, since members need those more.
     pub async fn serve(&self, client: &Client) -> Option<Infallible> {
@@ -78,7 +67,7 @@ impl HostMetrics {
             return None;
         }
         let listener = self.listen().await;
-        let viewers = Viewers::open(own_folder(&self.folder).join("viewers.json")).await;
+        let viewers = Viewers::open(metrics_folder(&self.folder).join("viewers.json")).await;
         let accepting = async {
             let (strangers, mut open) =
                 (Unauthenticated::with_capacity(MOST_CONNECTIONS), FuturesUnordered::new());
@@ -158,11 +147,11 @@ fn bind(
     gateway_folder: &Path,
     insists: bool,
 ) -> Result<Option<std::net::TcpListener>> {
-    let owner = own_folder(gateway_folder);
+    let owner = metrics_folder(gateway_folder);
     files::create_private_dir(&owner)?;
     let may_keep =
         |port: &u16| ports.range.contains(*port) && !ports.memory.is_reserved_for_another(*port, &owner);
-    let listener = match remembered_port(gateway_folder)
+    let listener = match remembered_metrics_port(gateway_folder)
         .map(|(port, _)| port)
         .filter(may_keep)
         .map(|it| ports.bind(it, &owner))

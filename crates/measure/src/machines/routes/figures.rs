@@ -6,7 +6,7 @@ use crate::Figure;
 use crate::figure::{median, slowest};
 use crate::machines::figures::windows;
 use crate::machines::gauge::Work;
-use crate::machines::worker::Results;
+use crate::machines::messages::Results;
 
 const COLUMNS: [(&str, &str); 14] = [
     ("write p50", "ms"),

@@ -17,7 +17,7 @@ use self::figures::Turn;
 pub use self::options::{Options, Route};
 use super::command::{Ebb, NAME};
 use super::crowd::{Crowd, LocalGateway};
-use super::worker::Request;
+use super::messages::Request;
 use super::workers::Workers;
 use super::{clients, gauge};
 use crate::Figure;

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_api::{ClusterRecord, Join, RecordKey, RequestRecord, RootKey, Subject, words};
 use serde_json::Value;
 
-use super::records_in;
 use crate::core::Transaction;
+use crate::core::provenance::records_in;
 
 #[derive(Default)]
 pub(super) struct Differences {

@@ -13,11 +13,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_api::{
     Conversion, Error, Join, Outcome, RecordKey, RequestRecord, Restore, Result, StepChange, Subject,
-    UpgradeStage, VolumeLabel, words,
+    UpgradeStage, words,
 };
 use ebb_protocol::{COPIES, Time};
 
 use self::differences::Differences;
+use super::provenance::records_in;
 use super::specs::Asker;
 use super::{Core, Observations, Transaction};
 
@@ -50,10 +51,6 @@ impl Core {
         };
         self
     }
-}
-
-pub(super) fn records_in(join: &Join) -> impl Iterator<Item = RequestRecord> {
-    join.records.iter().cloned().chain(join.volumes.iter().flat_map(VolumeLabel::records))
 }
 
 impl Transaction<'_> {

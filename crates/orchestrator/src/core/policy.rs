@@ -7,7 +7,7 @@ use ebb_api::{
     StepChange,
 };
 
-use crate::core::clusters_in;
+use super::clusters_in;
 
 /// What any controller can tell without the store.
 pub fn check_right(grant: &Grant, need: &Need) -> Result<()> {
