@@ -38,7 +38,8 @@ use crate::message::Message;
 
 /// While keys expire, a record is logged this often. Stores give back room by it.
 const BUSY_RECORD_GAP: Micros = SECOND;
-/// The same while any key has a deadline. A power cut adds this much to their lives at most, beyond its own length.
+/// While any key has a deadline, a record is logged this often. A power cut adds this much to their lives at most,
+/// beyond its own length.
 const RECORD_GAP: Micros = 60 * SECOND;
 /// How many members beyond a shard are asked before its time of day goes forward.
 const OTHER_CLOCKS: usize = 8;
@@ -48,7 +49,7 @@ const OTHER_CLOCKS: usize = 8;
 pub(crate) struct ShardClock {
     /// The last in the log. `None` until a key gets a deadline.
     record: Option<ClockRecord>,
-    /// Of that record's entry, or 0 if it was committed before this primary served.
+    /// The index of the record's entry, or 0 if it was committed before this primary served.
     pub index: u64,
     /// Stands in for the record's, once too few of its machines are left. An epoch that takes no writes can log no other.
     restart: Option<Restart>,
@@ -75,7 +76,8 @@ pub(crate) struct RequestTime {
     offset: Offset,
     /// The last record has this offset, and names the replicas' machines as they run now.
     is_record_current: bool,
-    /// Otherwise a later primary could make more of the last record, and so cut a deadline short.
+    /// Whether this time follows from the last record. If not, a later primary could make more of that record, and so
+    /// cut a deadline short.
     follows_from_record: bool,
 }
 
@@ -84,7 +86,7 @@ impl RequestTime {
         self.confirmed as u64 / 1000
     }
 
-    /// For a key that gets a time to live, whose end in Unix time would be early by as much as the offset lags.
+    /// Call this when a key gets a time to live, whose end in Unix time would be early by as much as the offset lags.
     pub fn note_lag(&mut self) {
         if self.offset.note_lag() {
             self.follows_from_record = false;
@@ -287,7 +289,7 @@ impl ShardClock {
     }
 }
 
-/// For an epoch that is about to serve, so that no request has to wait for its clocks.
+/// Asks for the clocks of an epoch that is about to serve, so that no request has to wait for them.
 pub(crate) fn prepare<S: Store, R>(local: &mut Local<S, R>, shard: ShardId, epoch: &Epoch) {
     if let Some(record) = local.store.clock(shard) {
         let recorded = Vec::from_iter(record.uptimes.iter().map(|then| then.member));
@@ -318,7 +320,7 @@ fn is_nobody_silent<S, R>(local: &Local<S, R>, replicas: &[Replica], heard: &[Bo
     heard.len() >= others.min(OTHER_CLOCKS) && local.routing.peers().all(|peer| peer.up || peer.given_up)
 }
 
-/// For a request that has met a key whose time seems to have come.
+/// Asks the replicas for their clocks again, since a request has met a key whose time seems to have come.
 pub(crate) fn ask_to_confirm<S, R>(local: &mut Local<S, R>, replicas: &[Replica]) {
     for replica in replicas {
         if local.readings.ask_again(replica.member, local.now) {

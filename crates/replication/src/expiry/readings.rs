@@ -14,7 +14,7 @@ pub(crate) const SECOND: Micros = 1_000_000;
 const ASK_EVERY: Duration = Duration::from_secs(1);
 /// A reading is carried forward on this machine's own clock, which could jump too.
 pub(super) const LASTS: Duration = Duration::from_secs(5);
-/// For a member that is no replica.
+/// How long a reading is awaited from a member that is no replica.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// About the year 20,000, so that no sum of times overflows.
 const LATEST: u128 = 1 << 59;
@@ -30,7 +30,7 @@ pub struct MachineClock {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ClockMessage {
-    /// With the time on the asker's clock.
+    /// A question, with the time on the asker's clock.
     Ask(Time),
     Tell(BootId, Time, MachineClock),
 }
@@ -40,7 +40,7 @@ pub(super) struct Reading {
     pub kernel_boot: u64,
     pub uptime: Bounds,
     pub unix: Bounds,
-    /// On this member's clock, which has carried the bounds forward since.
+    /// When the reading was asked for, on this member's clock, which has carried the bounds forward since.
     pub asked: Time,
 }
 

@@ -12,7 +12,7 @@ use super::readings::{SECOND, agreed};
 
 /// The offset stays as it is within this, so that `PEXPIRETIME` gives back what `PEXPIREAT` was given.
 const JITTER: Micros = SECOND / 100;
-/// It may lag by this much, until a key gets a time to live.
+/// The offset may lag by this much, until a key gets a time to live.
 const DRIFT: Micros = SECOND;
 /// Much more than `DRIFT` is the error of some clocks, or the offset would have followed.
 const MOST_LAG: Micros = DRIFT * 3 / 2;
@@ -44,7 +44,7 @@ pub(super) struct TimesOfDay {
 }
 
 impl Offset {
-    /// By whichever clock gives a key longer.
+    /// The offset for a new deadline, by whichever clock gives the key longer.
     pub fn for_new_deadlines(self) -> i64 {
         self.millis - self.jump.map_or(0, |(_, millis)| -millis).max(self.denied.unwrap_or(0))
     }
@@ -165,7 +165,7 @@ impl TimesOfDay {
         Some(offset)
     }
 
-    /// By this machine, or by two. A slow answer adds nothing to it.
+    /// The time that this machine has surely reached, or that two replicas have. A slow answer adds nothing to it.
     fn surely_reached(&self) -> Micros {
         let by_two = agreed(None, self.replicas.iter().map(|it| Bounds::exactly(it.least)));
         by_two.map_or(self.own, |it| it.max(self.own))
