@@ -3,14 +3,15 @@
 
 It prints a verdict for each. One that the run never reached is no pass, and nor is one whose check misses a planted fault.
 journal/independent-check.md lists the promises. SEED fixes the scenes' order and faults, but not their timing, so a run that
-fails keeps its history, and RECORD=FILE judges that again. Give it TIMEOUT=1200.
+fails keeps its history, and RECORD=FILE judges that again. Give it TIMEOUT=1800.
 SCENES names some scenes to play, and CUTS is the share of scenes that a power cut follows.
 With --control no random fault strikes. With PRETEND=1 some commands are left out, and it passes if the checks notice.
 """
 
 from harness import *
-from history import access_scenes, copy_scenes, crash_scenes, host_scenes
+from history import access_scenes, copy_scenes, crash_scenes, gateway_scenes, host_scenes, planning_scenes
 from history.checks import CHECKS, History
+from history.conversion_scene import conversion
 from history.faults import cut_power, heal
 from history.plants import PLANTS, PRETENDED
 from history.record import Record
@@ -23,6 +24,7 @@ CUTS = float(os.environ.get("CUTS", "0.3"))
 SCENES = [
     *[crash_scenes.ordinary] * 5,
     crash_scenes.bad_rollout,
+    crash_scenes.old_disk,
     crash_scenes.three_zones_freeze,
     crash_scenes.power_cut,
     crash_scenes.flickering_power,
@@ -38,6 +40,13 @@ SCENES = [
     copy_scenes.export_and_import,
     copy_scenes.restore,
     copy_scenes.compare,
+    gateway_scenes.local_gateways,
+    gateway_scenes.gateway_tokens,
+    planning_scenes.hold,
+    planning_scenes.window,
+    planning_scenes.undo,
+    planning_scenes.host_pool,
+    planning_scenes.headroom,
 ]
 
 
@@ -61,7 +70,7 @@ def play(record):
     lab.say(f"SEED={SEED}, and the history's clock is {lab.began:.1f} s ahead of these times")
     stage = Stage(lab, record, SEED, PRETENDED if PRETENDS else ())
     aside = threading.Thread(
-        target=lambda: is_chosen(forced_recovery) and attempt(record, forced_recovery, record, SEED)
+        target=lambda: [attempt(record, it, record, SEED) for it in (forced_recovery, conversion) if is_chosen(it)]
     )
     aside.start()
     load = Load(stage)
@@ -95,7 +104,7 @@ def judge(history, name):
     cases = list(CHECKS[name](history))
     broken = [shown for held, shown in cases if not held]
     verdict = "BROKEN" if broken else "UNTESTED" if not cases else "held" if notices_plant(history, name) else "BLIND"
-    print(f"{verdict:8} {name:20} {len(cases) - len(broken)} of {len(cases)} cases", flush=True)
+    print(f"{verdict:8} {name:24} {len(cases) - len(broken)} of {len(cases)} cases", flush=True)
     for shown in broken[:4]:
         print(f"         {str(shown)[:700]}")
     return verdict

@@ -7,10 +7,12 @@ import itertools
 import math
 import zlib
 
-from .record import WIDTH, items, value_of
+from .gateways import PORTS
+from .record import WIDTH, Record, items, value_of
+from .values import UNORDERED, family, parts
 
 STAGES = ["marked", "excluded", "drained", "verified", "destroyed"]
-REQUESTS = ["append", "read", "resent", "repeat", "insert", "delete", "lease", "peek"]
+REQUESTS = ["append", "read", "resent", "repeat", "insert", "delete", "lease", "peek", "push", "pop"]
 
 
 class History:
@@ -25,6 +27,10 @@ class History:
 
     def requests(self):
         return itertools.chain.from_iterable(self[kind] for kind in REQUESTS)
+
+    def among(self, test):
+        """With only those requests."""
+        return History(Record(dict(self.record) | {kind: list(filter(test, self[kind])) for kind in REQUESTS}))
 
     def windows(self, name):
         return [it for it in self["window"] if it.name == name]
@@ -58,6 +64,11 @@ class History:
                 yield it, latest
 
 
+def as_part(part, value):
+    """What a key's part must hold, if the key has this value."""
+    return "".join(sorted(items(value))) if family(part) in UNORDERED else value
+
+
 def saved(history, before=math.inf):
     deletions = {it.key: it.outcome for it in history["delete"]}
     for it in history.answered("append"):
@@ -80,7 +91,7 @@ def three_zones(history):
 
 def linearizable(history):
     for it in history.answered("read"):
-        yield zlib.crc32(history.last.get(it.key, "")[: it.reply].encode()) == it.crc, it
+        yield zlib.crc32(as_part(it.part, history.last.get(it.key, "")[: it.reply]).encode()) == it.crc, it
     for it, earlier in history.predecessors():
         if it.outcome == "ok":
             yield earlier.start <= it.end, (it, "took effect after", earlier)
@@ -124,8 +135,9 @@ def pipeline_order(history):
 
 
 def twins(values):
-    for key in {key.removeprefix("twin:") for key in values if "pair:" in key}:
-        yield values.get(key) == values.get(f"twin:{key}"), f"{key} differs from its twin"
+    for key in {key if parts(key) else key.partition(":")[2] for key in values}:
+        for part in parts(key):
+            yield values.get(part, "") == as_part(part, values.get(key, "")), f"{key} differs from {part}"
 
 
 def atomic(history):
@@ -141,7 +153,9 @@ def errors(history):
         if it.reply.startswith("ERR this cluster requires TLS"):
             yield not it.has_tls and any(window.start < it.end and it.start < window.end for window in required), it
         elif it.reply.startswith(("MOVED", "ASK")):
-            yield it.user != "proxy", it
+            yield it.user != "proxy" and it.port not in PORTS, it
+        elif it.reply.startswith(("NOSCRIPT", "ERR")):
+            yield getattr(it, "way", None) == ("doomed" if it.reply.startswith("ERR") else "by hash"), it
         else:
             yield it.reply.startswith(("UNCERTAIN", "EXECABORT", "NIL", "CLOSED")), it
 
@@ -239,8 +253,8 @@ def kept_deadlines(history):
         yield from ((a > 0 and abs(a - b) < 2000, (it.of, a, b)) for a, b in zip(it.got, it.original))
 
 
-def sealed(history):
-    for window in history.windows("sealed"):
+def sealed(history, name="sealed"):
+    for window in history.windows(name):
         for it in history["append"] + history["read"]:
             # A token's write may have taken effect at another port, and is then told so by an ordinary reply.
             if it.port in window.ports and window.start < it.start < window.end and it.end < window.end:
@@ -290,6 +304,72 @@ def fence(history):
                     yield it.outcome != "ok" and recovery.unforced == 3, (it, recovery)
 
 
+def doomed(history):
+    for it in history["append"]:
+        if it.way == "doomed":
+            yield it.outcome != "ok" and it.item not in history.places, it
+
+
+def pops(history):
+    """Each job is taken once, or is still there. A pop that was never answered may have taken one."""
+    left = [item for key, value in history.last.items() if family(key) == "jobs" for item in items(value)]
+    found = collections.Counter(left + [it.reply for it in history.answered("pop") if it.reply])
+    allowed = {"ok": [0, 1], "uncertain": [0, 1], "unanswered": [0, 1], "refused": [0]}
+    yield from ((found[it.item] in allowed[it.outcome], it) for it in history["push"])
+    missing = [it for it in history.answered("push") if not found[it.item]]
+    if found:
+        yield len(missing) <= len(history["pop"]) - len(history.answered("pop")), missing[:3]
+
+
+def local_stays_open(history):
+    """Only its own fault, or a demand for TLS, closes a connection to a local gateway."""
+    causes = [it for how in ("kill", "stop", "freeze") for it in history.windows(f"{how} local gateway")]
+    for it in itertools.chain(history.requests(), history["error"]):
+        if it.port in PORTS:
+            met = [cause for cause in causes if it.port in cause.ports] if it.outcome == "unanswered" else []
+            met += [] if it.has_tls else history.windows("TLS required")
+            yield it.outcome != "unanswered" or any(it.opened < w.end and w.start < it.end for w in met), it
+
+
+def local_stops(history):
+    """A gateway that is asked to stop answers each write that takes effect."""
+    for window in history.windows("stop local gateway"):
+        writes = [it for it in history["append"] if it.port in window.ports and it.way != "once"]
+        met = [it for it in writes if it.start < window.end and window.start < it.end and it.outcome == "unanswered"]
+        yield not (ran := [it for it in met if it.item in history.places]), ran[:1]
+
+
+def waits(history, promise):
+    yield from ((it.went_on >= it.until, it) for it in history["wait"] if it.promise == promise)
+    yield from observed(history, promise)
+
+
+def converted(history):
+    """The history of the home that was converted."""
+    own = {kind.removeprefix("converted "): it for kind, it in history.record.items() if kind.startswith("converted ")}
+    return History(Record(own)) if own else None
+
+
+def conversion(history):
+    if own := converted(history):
+        for check in saved, linearizable, at_most_once, no_effect, pipeline_order, once_resent, once_repeated:
+            yield from check(own)
+
+
+def of_family(*names):
+    return lambda it: family(getattr(it, "key", "")) in names
+
+
+def within(test, *checks):
+    """The older promises, for the requests of a newer feature alone."""
+
+    def check(history):
+        some = history.among(test)
+        return itertools.chain.from_iterable(it(some) for it in checks)
+
+    return check
+
+
 def stages(history):
     return ((it.stages == STAGES, it) for it in history["removal"])
 
@@ -303,7 +383,13 @@ def observed(history, promise):
 
 
 OBSERVED = ["converges", "refused-whole", "retire", "rolling", "requests-stand", "stamps", "power-cut", "upgrade"]
-OBSERVED += ["backup", "import", "compare", "tls", "users", "tokens", "audit-log"]
+OBSERVED += ["backup", "import", "compare", "tls", "users", "tokens", "audit-log", "local-gateway", "gateway-tokens"]
+OBSERVED += ["undo", "host-pools", "headroom", "whole-restore", "conversion"]
+FEATURES = {
+    "scripts": of_family("scripted", "bundle"),
+    "collections": of_family("queue", "bundle"),
+    "local": lambda it: it.port in PORTS,
+}
 CHECKS = {
     "saved": saved,
     "three-zones": three_zones,
@@ -334,4 +420,21 @@ CHECKS = {
     "saved-in-power-cut": functools.partial(saved_through, name="power cut"),
     "saved-beside-copies": functools.partial(saved_through, name="copied volumes"),
     "fence": fence,
-} | {promise: functools.partial(observed, promise=promise) for promise in OBSERVED}
+    "saved-beside-old-disk": functools.partial(saved_through, name="old disk"),
+    "bundles": lambda history: twins({key: it for key, it in history.last.items() if "bundle:" in key}),
+    "refused-requests": doomed,
+    "raised-errors": within(lambda it: getattr(it, "way", None) == "raises", saved),
+    "pops": pops,
+    "field-deadlines": within(of_family("brief-field"), never_early, stays_expired),
+    "local-stays-open": local_stays_open,
+    "local-stops": local_stops,
+    "token-ends": functools.partial(sealed, name="token ended"),
+    "hold": functools.partial(waits, promise="hold"),
+    "window": functools.partial(waits, promise="window"),
+    "converted-history": conversion,
+}
+for name, test in FEATURES.items():
+    CHECKS[f"{name}-saved"] = within(test, saved, no_effect, pipeline_order)
+    CHECKS[f"{name}-linearizable"] = within(test, linearizable, watch)
+    CHECKS[f"{name}-once"] = within(test, once_resent)
+CHECKS |= {promise: functools.partial(observed, promise=promise) for promise in OBSERVED}

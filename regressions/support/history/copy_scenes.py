@@ -1,5 +1,6 @@
 """Scenes that take the data out, put it back, or compare its replicas."""
 
+import collections
 import concurrent.futures
 import datetime
 import io
@@ -9,10 +10,12 @@ import time
 
 from harness import EBB, Link
 
+from .access_scenes import password
 from .faults import OF_DATA, cut_power, faults, strike
 from .record import now
-from .session import text
+from .session import Connection, text
 from .stage import LASTING
+from .values import joined, parts, read_values
 from .workers import Worker
 
 
@@ -24,12 +27,25 @@ class Export(Link):
         first, *self.rows, last = self.rows
         assert first[0] == last[0] == "ECHO"
 
+    def values(self):
+        found = collections.defaultdict(list)
+        for name, *words in self.rows:
+            match name, words:
+                case "SET", [key, value, *_]:
+                    found[key] = value
+                case "RPUSH" | "SADD", [key, *elements]:
+                    found[key] += elements
+                case "HSET", [key, *pairs]:
+                    found[key] += pairs[::2]
+                case "ZADD", [key, *pairs]:
+                    found[key] += pairs[1::2]
+        return {key: joined(key, it) for key, it in found.items()}
+
 
 def read_all(stage, session):
     """Asks for every key that was ever sent, so as not to rely on a scan."""
-    keys = {it.key for kind in ("append", "insert", "lease") for it in stage.record[kind][:]}
-    keys = sorted(keys | {f"twin:{key}" for key in keys if key.startswith("pair")})
-    return {key: it for key, it in zip(keys, session.insist([("GET", key) for key in keys])) if it is not None}
+    keys = {it.key for kind in ("append", "insert", "lease", "push") for it in stage.record[kind][:]}
+    return read_values(session, sorted(keys | {part for key in keys for part in parts(key)}))
 
 
 def deadlines(session):
@@ -43,8 +59,7 @@ def export(stage):
     end = now()
     stage.lab.say(f"ebb export db: exit {done.returncode}")
     if done.returncode == 0:
-        values = {row[1]: row[2] for row in Export(done.stdout).rows}
-        stage.record.add("export", earliest=start, latest=end, values=values)
+        stage.record.add("export", earliest=start, latest=end, values=Export(done.stdout).values())
         return done.stdout
 
 
@@ -57,9 +72,10 @@ def export_and_import(stage):
     (file := lab.root / "export").write_bytes(content := content or export(stage))
     lab.create("imported", members=5)
     stage.run("import", "imported", "-f", file)
-    rows, session = {row[1]: row for row in Export(content).rows}, stage.session_at("imported")
+    rows, session = Export(content).values(), stage.session_at("imported")
     keys = [key for key in rows if not key.startswith("brief")]
-    wrong = [key for key, it in zip(keys, session.insist([("GET", key) for key in keys])) if it != rows[key][2]]
+    found = read_values(session, keys)
+    wrong = [key for key in keys if found.get(key) != rows[key]]
     stage.observe("import", f"which of {len(keys)} keys differ from the file", wrong[:5], [])
     stage.record.add("deadlines", of="import", got=deadlines(session), original=deadlines(stage.session()))
     stage.run("delete", "cluster", "imported", "--destroy-data", "imported")
@@ -72,6 +88,7 @@ def restore(stage):
     # Another thread may run between two readings of the clocks.
     offset = max(time.time() - now() for _ in range(100))
     instant = lambda at: datetime.datetime.fromisoformat(at).timestamp() - offset
+    logins = {name: password(stage, "add", "db", name, "--read-only") for name in ("kept", "dropped", "rotated")}
     stage.resize()
     with faults(stage, OF_DATA):
         struck = now()
@@ -80,8 +97,15 @@ def restore(stage):
     stage.observe("backup", "a cut follows the faults", is_fresh, True)
     at = latest()
     stage.settle()
+    stage.run("user", "remove", "db", "dropped")
+    rotated = password(stage, "rotate", "db", "rotated", "--overlap", "0s")
+    changed = now()
+    lab.until(lambda: instant(latest()) > changed + 5, 60, 0.3)
     spans = len(lab.json("backup", "list", stage.store))
-    stage.run("restore", "restored", "--from", stage.store, "--at", at, "--members", 5)
+    done = stage.run("restore", "restored", "--from", stage.store, "--at", at, "--members", 5, "--with-users")
+    spec = lab.get("clusters")["restored"]["spec"]
+    got = [spec["drainRate"], spec.get("backup"), "backup" in done.stdout + done.stderr]
+    stage.observe("whole-restore", "the spec's rate and backup, and word of that", got, ["1MiB", None, True])
     time.sleep(stage.rng.random())
     stage.run("delete", "pods", "--all")
     deleted = now()
@@ -92,7 +116,13 @@ def restore(stage):
     stage.run("up")
     stage.run("wait", "restored", "--timeout", "120s")
     session = stage.session_at("restored")
-    values = read_all(stage, session)
+    values, (port,) = read_all(stage, session), session.ports()
+    got = [stage.logs_in(port, *it) for it in [*logins.items(), ("rotated", rotated), ("default", stage.password)]]
+    stage.observe(
+        "whole-restore", "kept, dropped, old, new and default passwords", got, [True, False, False, True, False]
+    )
+    (refusal,) = Connection(port, "kept", logins["kept"]).exchange([("SET", "key", "x")])
+    stage.observe("whole-restore", "a read-only user's write", refusal["reply"].split()[0], "NOPERM")
     stage.record.add("restore", earliest=instant(at) - 0.001, latest=instant(at), values=values)
     stage.record.add("deadlines", of="restore", got=deadlines(session), original=original)
     tokens = [it for it in stage.record["append"][:] if it.way == "once" and it.outcome == "ok"]
@@ -124,6 +154,8 @@ def last_reading(stage):
     note_comparison(stage, stage.run("compare", "db", "-o", "json", check=False))
     keys = lab.until(lambda: session.scan("*"), 30)
     stage.record.add("count", scanned=len(keys), dbsize=session.insist([("DBSIZE",)])[0])
+    for gateway in stage.gateways:
+        gateway.kill()
     stage.run("down")
     lab.homes.append(copy := lab.root / "copy")
     subprocess.run(["cp", "-a", lab.home, copy], check=True)

@@ -34,6 +34,21 @@ def bad_rollout(stage):
         stage.run("chaos", step, *zones)
 
 
+def old_disk(stage):
+    """In a resize, a member reboots on a snapshot of its disk's blocks from before that. Then every pod is deleted."""
+    member = stage.rng.choice(stage.members())
+    stage.run("chaos", "snapshot", member)
+    time.sleep(2)
+    stage.resize()
+    time.sleep(stage.rng.random())
+    with stage.window("old disk"):
+        for step in "down", "restore", "drop-marks", "revive":
+            # It may have left just now.
+            stage.run("chaos", step, member, check=False)
+    time.sleep(stage.rng.uniform(0, 3))
+    stage.run("delete", "pods", "--all")
+
+
 def three_zones_freeze(stage):
     """A crowd that waits only 1.8 s gets `UNCERTAIN`, and writes on through other gateways."""
 

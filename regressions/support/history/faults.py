@@ -16,6 +16,7 @@ ALL = [
     *OF_DATA,
     *["down HOST", "down ZONE", "freeze HOST", "partition ZONE", "slow MEMBER --link 100ms", "freeze operator"],
     *["kill HOST/gateway", "freeze HOST/gateway", "kill endpoint", "kill orchestrator", "kill all"],
+    *["kill LOCAL", "freeze LOCAL"],
 ]
 
 
@@ -37,14 +38,17 @@ def heal(stage):
 @contextlib.contextmanager
 def faults(stage, kinds=ALL):
     rng = stage.rng
-    members = sorted(name for name, pod in stage.lab.get("pods").items() if pod["cluster"] == "db")
+    members = stage.members()
     for kind in [] if "--control" in sys.argv else rng.sample(kinds, rng.randint(1, 2)):
         time.sleep(rng.random())
         member = members[int(rng.random() * len(members))]
         line = kind.replace("MEMBER", member).replace("HOST", rng.choice(HOSTS)).replace("ZONE", rng.choice(ZONES))
         words = ["delete", "pods", "--all"] if kind == "pods" else ["chaos", *line.split()]
+        if kind.endswith("LOCAL"):
+            rng.choice(stage.gateways).disturb(kind.split()[0])
+            stage.record.add("fault", what=line)
         # Its target may have left or died just now.
-        if stage.run(*words, check=False).returncode == 0:
+        elif stage.run(*words, check=False).returncode == 0:
             stage.record.add("fault", what=line)
     try:
         yield

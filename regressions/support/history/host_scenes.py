@@ -98,6 +98,7 @@ def upgrade(stage):
         # While a lone controller restarts, no command is answered.
         lab.until(lambda: stage.run("delete", "pods", "--all", check=False).returncode == 0, 20)
         expect(program)
+        stage.rng.choice(stage.gateways).disturb("upgrade")
         if stage.rng.random() < 0.5:
             stage.run("upgrade", "--rollback")
             expect(EBB)

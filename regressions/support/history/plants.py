@@ -3,7 +3,8 @@
 import functools
 import itertools
 
-from .checks import OBSERVED
+from .checks import FEATURES, OBSERVED, converted, of_family
+from .gateways import PORTS
 from .record import WIDTH, Record
 
 
@@ -101,6 +102,42 @@ def answer_from_afar(history):
     return history.record.changed("across", last, outcome="ok")
 
 
+def among(test, plant):
+    return lambda history: plant(history.among(test))
+
+
+def tear_bundle(history):
+    key = middle(sorted(history.last), lambda it: it.startswith("set:"))
+    return with_last(history, key, history.last[key][WIDTH:])
+
+
+def run_doomed(history):
+    write = middle(history["append"], lambda it: it.way == "doomed" and it.outcome == "refused")
+    return with_last(history, write.key, history.last.get(write.key, "") + write.item)
+
+
+def pop_twice(history):
+    first = next(it.reply for it in history.answered("pop") if it.reply)
+    return edit("pop", lambda it: is_ok(it) and it.reply != first, reply=first)(history)
+
+
+def close_at_local(history):
+    """As the upgrade of a local gateway begins."""
+    window = history.windows("upgrade local gateway")[0]
+    times = {"opened": window.start, "start": window.start, "end": window.start + 1e-4}
+    return edit("append", lambda it: it.port in PORTS, **times, has_tls=True, outcome="unanswered")(history)
+
+
+def go_on_early(promise):
+    return edit("wait", lambda it: it.promise == promise, went_on=lambda it: it.until - 1)
+
+
+def lose_converted_write(history):
+    if not (own := converted(history)):
+        raise ValueError("no home was converted")
+    return Record(dict(history.record) | {"converted last": lose_write(own)["last"]})
+
+
 PLANTS = {
     "saved": lose_write,
     "three-zones": move_into("three zones frozen"),
@@ -131,12 +168,29 @@ PLANTS = {
     "saved-in-power-cut": functools.partial(lose_write, window="power cut"),
     "saved-beside-copies": functools.partial(lose_write, window="copied volumes"),
     "fence": answer_from_afar,
-} | {name: edit("observation", lambda it, name=name: it.promise == name, got="planted") for name in OBSERVED}
+    "saved-beside-old-disk": functools.partial(lose_write, window="old disk"),
+    "bundles": tear_bundle,
+    "refused-requests": run_doomed,
+    "raised-errors": among(lambda it: getattr(it, "way", None) == "raises", lose_write),
+    "pops": pop_twice,
+    "field-deadlines": among(of_family("brief-field"), expire_early),
+    "local-stays-open": close_at_local,
+    "local-stops": move_into("stop local gateway", outcome="unanswered", way="plain"),
+    "token-ends": move_into("token ended"),
+    "hold": go_on_early("hold"),
+    "window": go_on_early("window"),
+    "converted-history": lose_converted_write,
+}
+for name, test in FEATURES.items():
+    PLANTS[f"{name}-saved"] = among(test, lose_write)
+    PLANTS[f"{name}-linearizable"] = among(test, stale_read)
+    PLANTS[f"{name}-once"] = among(test, functools.partial(double_write, among="resent"))
+PLANTS |= {name: edit("observation", lambda it, name=name: it.promise == name, got="planted") for name in OBSERVED}
 
 # With PRETEND=1 these commands aren't run, though they seem to succeed. Each must break the promises beside it.
 PRETENDED = {
     "user remove": ["users", "requests-stand"],
-    "token revoke": ["tokens", "audit-log"],
+    "token revoke": ["tokens", "audit-log", "token-ends", "gateway-tokens"],
     '"required"': ["tls"],
     "wait --hosts": ["retire"],
     "upgrade --": ["upgrade"],

@@ -13,12 +13,13 @@ LOOPBACK = "127.0.0.1"
 
 class Connection(Link):
     def __init__(self, port, user, password, tls=None, timeout=40):
+        opened = now()
         self.socket = socket.create_connection((LOOPBACK, port), 10)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if tls:
             self.socket = tls.wrap_socket(self.socket, server_hostname=LOOPBACK)
         self.port, self.file = port, self.socket.makefile("rb")
-        self.sender = {"port": port, "user": user, "has_tls": bool(tls)}
+        self.sender = {"port": port, "user": user, "has_tls": bool(tls), "opened": opened}
         self.login = self.call("AUTH", user, password)
         self.socket.settimeout(timeout)
 

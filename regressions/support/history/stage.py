@@ -11,6 +11,7 @@ import urllib.parse
 
 from backups import Image
 
+from .gateways import PORTS, LocalGateway, certificate
 from .record import now, value_of
 from .session import Connection, Session, port_of
 
@@ -31,7 +32,9 @@ class Stage:
         lab.ebb("wait", "db", "--timeout", "90s")
         self.url = lab.json("endpoint", "db")["url"]
         self.password = urllib.parse.urlparse(self.url).password
-        self.tls = ssl.create_default_context(cadata=lab.ebb("ca").stdout)
+        self.certificate = certificate(lab)
+        self.tls = ssl.create_default_context(cadata=lab.ebb("ca").stdout + self.certificate[1])
+        self.gateways = [LocalGateway(self, port) for port in PORTS]
         self.find_ports()
         writes = [("SET", key, value_of(key)) for key in BASE]
         self.session().insist(writes + [("SET", key, value_of(key), "EX", 7200) for key in LASTING])
@@ -48,9 +51,9 @@ class Stage:
         self.record.add("command", line=line, start=start, end=now(), code=done.returncode, said=done.stderr[-500:])
         return done
 
-    def apply(self, **more):
+    def apply(self, check=True, **more):
         spec = self.lab.spec(members=self.size, drainRate="1MiB", backup={"to": self.store, "every": "1m"}, **more)
-        self.run("apply", "--force", "-f", "-", stdin=spec)
+        return self.run("apply", "--force", "-f", "-", "-o", "json", stdin=spec, check=check)
 
     def observe(self, promise, what, got, expected):
         self.record.add("observation", promise=promise, what=what, got=got, expected=expected, at=now())
@@ -62,8 +65,12 @@ class Stage:
         served = self.lab.home / "hosts" / host / "gateway/served.json"
         return json.loads(served.read_text())["clusters"].get("db", {}).get("port")
 
-    def session(self, **options):
-        return Session(lambda: self.ports, self.password, random.Random(self.rng.random()), **options)
+    def members(self):
+        return sorted(name for name, pod in self.lab.get("pods").items() if pod["cluster"] == "db")
+
+    def session(self, is_local=False, **options):
+        ports = lambda: PORTS if is_local else self.ports
+        return Session(ports, self.password, random.Random(self.rng.random()), **options)
 
     def session_at(self, cluster):
         url = urllib.parse.urlparse(self.lab.json("endpoint", cluster)["url"])
@@ -76,9 +83,12 @@ class Stage:
 
     def resize(self, size=None, *flags, **options):
         """Shrinks a large cluster, or grows a small one. Returns the reply."""
-        self.size = size or self.rng.choice([5, 6, 7] if self.size > 7 else [9, 10])
-        done = self.run("scale", "db", "--members", self.size, *flags, "-o", "json", **options)
-        reply = json.loads(done.stdout)
+        size = size or self.rng.choice([5, 6, 7] if self.size > 7 else [9, 10])
+        return self.follow(self.run("scale", "db", "--members", size, *flags, "-o", "json", **options), size)
+
+    def follow(self, done, size):
+        """Notes what an accepted request must lead to. Returns its reply."""
+        self.size, reply = size, json.loads(done.stdout)
         self.leavers += [it["member"] for cluster in reply["clusters"] for it in cluster["leaving"]]
         return reply
 
@@ -97,7 +107,8 @@ class Stage:
             self.lab.show()
         stages = self.lab.stages()
         while self.leavers:
-            self.record.add("removal", member=(member := self.leavers.pop()), stages=stages[member])
+            since_cancel = " ".join(stages[member := self.leavers.pop()]).rpartition("cancelled")[2].split()
+            self.record.add("removal", member=member, stages=since_cancel)
         self.find_ports()
 
     @contextlib.contextmanager
