@@ -3,6 +3,7 @@
 import re
 from collections import Counter
 from collections.abc import Callable, Iterator
+from itertools import pairwise
 from math import inf
 
 from judge_data import histories, refusals_have_no_effect
@@ -25,8 +26,11 @@ UNDOING = {"retire": "--undo", "maintenance": "0s"}
 GATEWAY_PORTS = 12
 NEWS_SECONDS, IDLE_SECONDS = 3.0, 2.0
 MOVING, LOST_WATCH = "this client is changing its gateway", "may have left a watch"
-# "For 4 s for calls equal to it".
-REFUSING_SECONDS = 4.0
+# "A fence lasts 4 s, of which a pause between two such calls counts as 1 s at most."
+REFUSING_SECONDS, LONGEST_PAUSE = 4.0, 1.0
+# "A minute with no such call ends the fence."
+FORGETTING_SECONDS = 60.0
+STOOD_STILL, STILL_SECONDS = "the gateway stood still", 5.0
 OUR_KEY = re.compile(r"brief:.*|\{g\d+\}[abn]|\{probe\}k*")
 
 
@@ -147,6 +151,44 @@ def sent_away(record: Record) -> Callable[[Event], bool]:
     )
 
 
+def endpoint_ports(record: Record) -> set[str]:
+    return {v["out"]["url"].rsplit(":", 1)[1] for v in record.views("endpoint")}
+
+
+def refused_after_a_freeze(record: Record) -> Callable[[Event], bool]:
+    """The audit froze that gateway for 5 s, and the connection is older than the thaw."""
+    gateway_at, commands = gateway_finder(record), record.of("command")
+    thaws = [c for c in commands if c["line"].startswith(("chaos heal", "chaos thaw"))]
+    endpoints, freezes = endpoint_ports(record), []
+    for command in commands:
+        if command["line"].startswith("chaos freeze"):
+            later = (c["end"] for c in thaws if c["start"] > command["start"])
+            if (thaw := next(later, inf)) >= command["start"] + STILL_SECONDS:
+                words = command["line"].replace("/gateway", "").split()
+                freezes.append((words, command["start"] + STILL_SECONDS, thaw))
+
+    def is_explained(op: Event) -> bool:
+        if not op.get("error", "").endswith(STOOD_STILL):
+            return False
+        host = gateway_at(op["address"], op["port"])
+        name = "endpoint" if str(op["port"]) in endpoints else host
+        return any(
+            name in words and op["opened"] < thaw and still < op["end"]
+            for words, still, thaw in freezes
+        )
+
+    return is_explained
+
+
+def fence_holds(calls: list[float]) -> bool:
+    """Whether a fence that the first of these equal calls met still stands at the last."""
+    pauses = [later - earlier for earlier, later in pairwise(calls)]
+    return (
+        sum(min(pause, LONGEST_PAUSE) for pause in pauses) <= REFUSING_SECONDS
+        and max(pauses, default=0) <= FORGETTING_SECONDS
+    )
+
+
 def keys_of(op: Event) -> set[str]:
     return {word for command in op["step"] for word in command} & {*READ_ALL[1:]}
 
@@ -182,13 +224,14 @@ def refused_for_order(record: Record) -> Iterator[Event]:
     def repeats_a_redirected_call(op: Event, calls: list[Event]) -> bool:
         """The audit resends nothing, so the next equal call passes for the redirected one, however late."""
         equal = [other for other in calls if other["step"] == op["step"]]
-        replies = [other["end"] for other in equal if gateway(other) == gateway(op)]
+        replies = sorted(it["end"] for it in equal if gateway(it) == gateway(op))
         return any(
             moved.get("error", "").startswith("MOVED")
             and target(moved) == gateway(op)
             and hands_over(moved, moved["start"])
-            and not any(
-                moved["end"] < at < op["start"] - REFUSING_SECONDS for at in replies
+            and fence_holds(
+                [at for at in replies if moved["end"] < at < op["start"]]
+                + [op["start"]]
             )
             for moved in equal
         )
@@ -207,7 +250,11 @@ def refused_for_order(record: Record) -> Iterator[Event]:
 
 
 def refused_for_a_watch(record: Record) -> Iterator[Event]:
-    """A connection's first transaction, on a slot where a watcher has lost its connection."""
+    """A connection's first transaction, on a slot where a watcher has lost its connection.
+
+    Or on any slot, "for a minute after all three holders have died together".
+    """
+    crashes = record.of("everything-killed")
     losses, firsts = record.of("watch-lost"), dict[float, Event]()
     for op in record.of("op"):
         if len(op["step"]) > 1:
@@ -215,14 +262,16 @@ def refused_for_a_watch(record: Record) -> Iterator[Event]:
     for op in firsts.values():
         if LOST_WATCH in op.get("error", "") and not op["library"]:
             slot = slot_of(op["group"])
-            if any(it["slot"] == slot and it["start"] < op["end"] for it in losses):
+            if any(
+                it["slot"] == slot and it["start"] < op["end"] for it in losses
+            ) or any(it["start"] < op["start"] < it["end"] + 60 for it in crashes):
                 yield op
 
 
 def explained_closures(record: Record) -> Callable[[Event], bool]:
-    endpoints = {v["out"]["url"].rsplit(":", 1)[1] for v in record.views("endpoint")}
+    endpoints = endpoint_ports(record)
     deaths = {kind: gateway_deaths(record, kind) for kind in (False, True)}
-    hands_over = handing_over(record)
+    hands_over, was_frozen = handing_over(record), refused_after_a_freeze(record)
     last_replies = {
         op["opened"]: op
         for op in record.of("op")
@@ -240,6 +289,7 @@ def explained_closures(record: Record) -> Callable[[Event], bool]:
 
     return lambda op: (
         was_left(op)
+        or was_frozen(last_replies.get(op["opened"], op))
         or any(
             op["opened"] < d["end"] + DYING_SECONDS and d["start"] < op["end"]
             for d in deaths[str(op["port"]) in endpoints]
@@ -260,6 +310,7 @@ def gateways_wait(record: Record) -> Cases:
     """A short fault shows as a delay, and not as an error."""
     is_sent_away = sent_away(record)
     explained = {
+        *map(id, filter(refused_after_a_freeze(record), record.of("op"))),
         *map(id, refused_for_order(record)),
         *map(id, refused_for_a_watch(record)),
     }
@@ -286,6 +337,8 @@ def resends_keep_order(record: Record) -> Cases:
 
 def proxy_hides_faults(record: Record) -> Cases:
     is_explained, is_sent_away = explained_closures(record), sent_away(record)
+    was_frozen = refused_after_a_freeze(record)
+    watchers = {*map(id, refused_for_a_watch(record))}
 
     def excused(op: Event) -> bool:
         code = op["error"].split(" ")[0]
@@ -295,6 +348,8 @@ def proxy_hides_faults(record: Record) -> Cases:
         return (
             code == "OOM"
             or is_sent_away(op)
+            or was_frozen(op)
+            or id(op) in watchers
             or (code in ("CLUSTERDOWN", "UNCERTAIN") and waited)
         )
 

@@ -12,7 +12,13 @@ from functools import cache
 from itertools import pairwise
 from pathlib import Path
 
-from judge_clients import LOST_WATCH, MOVING, REFUSING_SECONDS, gateway_deaths
+from judge_clients import (
+    LOST_WATCH,
+    MOVING,
+    REFUSING_SECONDS,
+    STOOD_STILL,
+    gateway_deaths,
+)
 from judge_control import (
     OPERATOR_SECONDS,
     at_the_snapshot,
@@ -480,6 +486,12 @@ def a_sealed_gateway_runs_a_write(record: Record) -> None:
     next(op for op in record.of("op") if op["phase"] == "sealed")["outcome"] = "ok"
 
 
+@breaks("only-a-delay", "hand-overs")
+def a_gateway_that_nobody_froze_says_that_it_stood_still(record: Record) -> None:
+    op = next(answered(record, "count"))
+    op.update(error=f"UNCERTAIN not run: {STOOD_STILL}", start=op["end"])
+
+
 @breaks("stays-open", "hand-overs")
 def a_hand_over_cuts_a_busy_client_off(record: Record) -> None:
     counts = (op for op in record.of("op") if op["phase"] == "count")
@@ -534,8 +546,11 @@ def a_move_refuses_a_call_that_repeats_none(record: Record) -> None:
 @breaks("only-a-delay", "hand-overs")
 def a_move_refuses_equal_calls_for_too_long(record: Record) -> None:
     _, later = redirected_count(record)
-    late = dict.fromkeys(["start", "end"], later["end"] + REFUSING_SECONDS + 0.1)
-    record.events.append(later | REFUSED_IN_A_MOVE | late)
+    # These keep each pause under a second, so that all of it counts.
+    for seconds in 0.9, 1.8, 2.7, 3.6, REFUSING_SECONDS + 0.1:
+        late = dict.fromkeys(["start", "end"], later["end"] + seconds)
+        record.events.append(later | late)
+    record.events[-1].update(REFUSED_IN_A_MOVE)
 
 
 def refuse_for_a_watch(record: Record, is_first: bool, is_watched: bool) -> None:
