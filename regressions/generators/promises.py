@@ -8,6 +8,8 @@ SCENES names some scenes to play, and CUTS is the share of scenes that a power c
 With --control no random fault strikes. With PRETEND=1 some commands are left out, and it passes if the checks notice.
 """
 
+import gc
+
 from harness import *
 from history import access_scenes, copy_scenes, crash_scenes, gateway_scenes, host_scenes, planning_scenes
 from history.checks import CHECKS, History
@@ -115,6 +117,8 @@ with Lab() as lab:
     record = Record.load(os.environ["RECORD"]) if "RECORD" in os.environ else Record()
     if not record:
         play(record)
+    # Collecting among a million events would slow the judge.
+    gc.freeze()
     history = History(record)
     verdicts = {name: judge(history, name) for name in CHECKS}
     if PRETENDS:
