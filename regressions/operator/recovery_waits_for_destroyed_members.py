@@ -9,14 +9,15 @@ With `--control` the operator keeps running.
 from harness import *
 
 with Lab() as lab:
-    lab.start("--hosts", "a=2,b=2,c=2", mib=1, members=9, coordinators=3, shards=8, replaceAfter="1h")
+    lab.start("--hosts", "a=3,b=3,c=3", mib=1, members=9, coordinators=3, shards=8, replaceAfter="1h")
     for writer in lab.writers:
         writer.stop.set()
         writer.join()
     lab.writers.clear()
     old, *wiped = seats = lab.status()["coordinators"]
     lab.ebb("chaos", "snapshot", old)
-    leavers = lab.scale(6)
+    unseated = {it["zone"]: it["host"] for name, it in lab.members().items() if name not in seats}
+    leavers = lab.scale(6, "--retire", ",".join(unseated.values()))
     lab.converges(30, 6)
     assert lab.status()["coordinators"] == seats
     lab.ebb("chaos", "down", *seats)
