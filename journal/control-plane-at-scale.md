@@ -66,3 +66,16 @@ The sizes that failed were [run again later](forty-clusters-on-one-machine.md). 
 | 4,000 | 0.35, 0 | 1.0, 66 | 4.3, 42 |
 
 Messages for each member fall, but time and bytes aren't flat. Every member is told of every other, and nothing was done about that.
+
+## Where the targets stand in 0.6.0
+
+| Target | Measured | What was tried, and what wasn't |
+| --- | --- | --- |
+| 3,600 hosts join in 60 s | Met: [3.9 s](forty-clusters-on-one-machine.md#3600-hosts-without-processes), with stand-ins on the real protocol | A new watch no longer goes through every host's records |
+| The fleet's `status` answers within 1 s at that size | Not measured. With 1,000 real hosts on one machine, the slowest `status` in a change went from 4.5 s to between 1.6 and 2.6 | Only the savings of the next row. `benches/fleet.rs` has the step |
+| A member of 2,000 costs at most 1.5 times one of 250 | Missed: [2.0 times the processor time and 1.6 times the bytes](forty-clusters-on-one-machine.md#telling-each-process-less), already at 1,000 | Five savings took the first from 3.1 times. The lists of all members and addresses weren't redesigned. 2,000 hosts need more threads than one machine allowed |
+| 1,000 members on a disk, under load, keep a leader and fail no request | Not shown. Our run [failed before its shrink](bugs/no-leader-among-a-thousand.md). An independent one converged in 182 s, half of it after the drain, and 1.1% of its requests failed outside its faults | Both ran before those savings, and neither was traced or repeated. In memory, under 5,000 requests a second, that shrink takes 7.2 s |
+| 40 clusters come back on 334 s of processor time, with no `UNCERTAIN` | Missed: 474 s, where the build before took 875 in the same sitting | The same savings. The clusters answer after 16.5 s, so some clients must still get `UNCERTAIN`. We didn't count them |
+| A death or a zone's crash stalls no slot for over 1 s | Missed: the crash cost little, but [the zone's return stalled writes for 1.5 s](main-job-through-faults.md#a-zone-that-falls-silent) | That wasn't traced. A survivor's death stalled them for 0.2 s, but ran only with 30 members and 12,000 requests a second |
+| A silent zone stalls none for over 2 s, and p99 is normal 5 s later | Met in one run, with 1.5 GB in place of 8: 1.5 s | A whole zone's silence no longer gets the allowance for load |
+| No false failover in `ebb-measure steady` | Not measured again | The one alarm that we reproduced was [a miscount by `status`](bugs/false-failover-under-steady-load.md), which is fixed |

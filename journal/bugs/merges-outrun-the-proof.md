@@ -11,4 +11,8 @@ The removal adds 300 MB for each member to read, and its comparisons. Garbage th
 **Still open.** Neither [more garbage, nor less, nor a reading that yields](../putting-merges-off.md#garbage) ends the stalls. The disk can't carry this load and a removal, so writes must slow down.
 They should do so sooner and evenly, by the room that is left, and not at a fixed share of garbage. Merging an unread tree in place of reading it would also halve the garbage, by arithmetic. Neither was built.
 
+**Two more runs,** at a load of about 400, ended in 83 and 64 s, with stalls of 3.7 and 3.3 s. One member's log shows two separate causes of slow writes. In the removal's first seconds it had under 5% of garbage,
+but 117 MiB unflushed, where syncs stop at 120. So the flushes' own reading fell behind, on a cap that it shares with the copies' and the proof's. Only half a minute later did writes pay for 60% of garbage, with at most 161 ms a sync.
+A flush that skipped its reading would end the first, and bring back the loss that the reading prevents. So we left it.
+
 **Test.** That script, which is marked as expected to fail, though it mostly passes.
