@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the members' own logs run out of room.
 """Members that restart on full disks serve reads (CHANGELOG.md).
 
 Three members have 2,048 shards. Other files fill their disks, and each in turn is down for 4 s, three times over.

@@ -7,19 +7,27 @@ use std::path::Path;
 
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::{is_full, open_private, replace, sync_folder_of};
+use crate::{BLOCK_BYTES, is_full, open_private, replace, sync_folder_of};
 
 /// An empty file beside the log, which holds the blocks for its next version.
 const ROOM: &str = "room";
 
-/// Lets this file, and the one that will replace it, each grow to so many bytes.
+/// Lets this file, and the one that will replace it, each grow to so many bytes, or as far as the disk allows.
 pub fn set_room_aside(file: &File, path: &Path, bytes: u64) -> io::Result<()> {
-    fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes)?;
+    take_up_to(file, bytes)?;
     let room = path.with_file_name(ROOM);
     if fs::metadata(&room).is_ok_and(|it| it.len() > 0 || it.nlink() > 1) {
         fs::remove_file(&room)?;
     }
-    Ok(fallocate(open_private(&room)?, FallocateFlags::KEEP_SIZE, 0, bytes)?)
+    take_up_to(&open_private(&room)?, bytes)
+}
+
+/// Some file systems give nothing if they can't give all. Others would then take what an old log has just freed.
+fn take_up_to(file: &File, bytes: u64) -> io::Result<()> {
+    match fallocate(file, FallocateFlags::KEEP_SIZE, 0, bytes).map_err(io::Error::from) {
+        Err(error) if is_full(&error) && bytes > BLOCK_BYTES as u64 => take_up_to(file, bytes - bytes / 8),
+        taken => taken,
+    }
 }
 
 /// Like [`replace`], but on a full disk it uses the room that was set aside. After that error the call can be repeated.

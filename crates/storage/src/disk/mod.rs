@@ -381,6 +381,7 @@ impl DiskStore {
             delay,
             cycle: self.sync_cycle,
             room: Some(self.segment_bytes().saturating_sub(self.log.segment_bytes())),
+            replicas: Some(self.replicas.len()),
         });
         let due = self.least_clock + bytes + padding;
         self.clock = due.clamp(self.clock, self.clock + padding);

@@ -228,6 +228,25 @@ fn a_segment_ends_early_only_if_the_disk_has_room_for_the_next() {
 }
 
 #[test]
+fn room_for_many_replicas_epochs_goes_to_a_log_that_needs_it_and_is_then_taken_again() {
+    let home = Home::in_memory();
+    let device = Device::under(home.data());
+    let room = || std::fs::metadata(home.data().join("log-room")).map_or(0, |file| file.len());
+    let mut running = home.open(Limits::default());
+    (1..1024).for_each(|it| running.store.start_log(ShardId(SHARD.0 + it), at(0, 0)));
+    running.write(SHARD, 1..=1);
+    running.eventually(|| room() == 2 << 20);
+    drop(running);
+
+    let mut running = home.open(Limits::default());
+    device.is_full.store(true, SeqCst);
+    running.store.append(SHARD, &Vec::from_iter((2..=20_000).map(numbered)));
+    running.eventually(|| room() == 0);
+    device.is_full.store(false, SeqCst);
+    running.eventually(|| room() == 2 << 20);
+}
+
+#[test]
 fn writes_do_not_wait_for_the_manifest_file_but_the_removal_of_a_table_does() {
     let home = Home::in_memory();
     let device = Device::under(home.data());

@@ -6,6 +6,7 @@ pub mod manifest_file;
 mod mirror;
 pub mod reading;
 pub mod record;
+mod room;
 pub mod scrub;
 pub mod segments;
 mod version_1;
@@ -24,6 +25,7 @@ use ebb_protocol::store::SyncId;
 use self::file_id::FileId;
 use self::manifest_file::{Abridged, ManifestFiles};
 use self::record::Record;
+use self::room::Room;
 use self::segments::Segments;
 use super::entry::StoredEntry;
 use super::governor::GOVERNOR;
@@ -121,6 +123,8 @@ pub struct Orders {
     pub cycle: Duration,
     /// About how many more bytes the segment will take.
     pub room: Option<u64>,
+    /// How many the store has, for whose epochs [`Room`] is kept.
+    pub replicas: Option<usize>,
 }
 
 #[derive(Default)]
@@ -190,6 +194,7 @@ impl Log {
         manifest_files.wait();
         let syncer = Syncer {
             shared: shared.clone(),
+            room: Room::find(segments.volume.clone()),
             segments,
             manifest_files,
             segment: 0,
@@ -329,6 +334,7 @@ impl Drop for Log {
 struct Syncer {
     shared: Arc<Shared>,
     segments: Segments,
+    room: Room,
     manifest_files: ManifestFiles,
     segment: u64,
     /// The last sync with local records.
@@ -382,6 +388,9 @@ impl Syncer {
             if batch.orders.frees_spares {
                 self.segments.remove_spares();
             }
+            if let Some(replicas) = batch.orders.replicas {
+                self.room.keep_for(replicas);
+            }
             std::thread::sleep(next_sync.saturating_duration_since(Instant::now()));
             if self.segments.has_next() && self.rests() {
                 self.segments.give_back_next();
@@ -427,6 +436,9 @@ impl Syncer {
             };
             if !is_full(&error) {
                 stop("the log can't be written", error);
+            }
+            if self.room.give_some() {
+                continue;
             }
             if !std::mem::replace(&mut warned, true) {
                 tracing::error!("the disk is full, and writes wait until space is freed");
