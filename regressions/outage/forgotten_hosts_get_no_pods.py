@@ -10,16 +10,16 @@ from harness import *
 
 control = "--control" in sys.argv
 with Lab() as lab:
-    lab.ebb("up", "--hosts", "a=2,b=1,c=2,d=1,e=1")
-    boxes = {f"{zone}-9": zone for zone in "bde"}
-    agents = [lab.agent(name, name, zone) for name, zone in boxes.items()]
-    lab.until(lambda: len(lab.get("hosts")) == 10, 10)
+    lab.ebb("up", "--hosts", "none")
+    everyone = {f"{zone}-{n}": lab.agent(f"{zone}-{n}", f"{zone}-{n}", zone) for zone in "abcde" for n in (1, 2)}
+    lab.until(lambda: sum(host["ready"] for host in lab.get("hosts").values()) == 10, 60)
     lab.create(members=10)
     lab.load(2)
-    trio = {name for name, member in lab.members().items() if member["host"] in boxes}
-    assert any({replica["member"] for replica in shard["replicas"]} == trio for shard in lab.json("shards", "db")), (
-        "they share no shard"
-    )
+    sets = [{replica["member"] for replica in shard["replicas"]} for shard in lab.json("shards", "db")]
+    seats = lab.status()["coordinators"]
+    trio = min(sets, key=lambda members: len(members.intersection(seats)))
+    boxes = {member["host"]: member["zone"] for name, member in lab.members().items() if name in trio}
+    agents = [everyone[name] for name in boxes]
     for pid in [lab.get("pods")[member]["pid"] for member in trio]:
         os.kill(pid, signal.SIGSTOP)
     for agent in agents:

@@ -26,7 +26,7 @@ with Lab() as lab:
         lab.converges(40, 3)
         lab.until(lambda: host not in lab.get("hosts"), 10)
         lab.agent(f"new-{zone}", host, zone, "127.0.0.4")
-        lab.until(lambda: host in lab.get("hosts"), 10)
+        lab.until(lambda: lab.get("hosts").get(host, {}).get("ready"), 10)
         lab.ebb("retire", f"spare-{zone}")
         lab.converges(40, 3)
     places = lambda: {name: volume["path"].split("/")[4] for name, volume in lab.get("volumes").items()}
