@@ -19,6 +19,7 @@ pub mod process;
 mod runtime;
 mod saver;
 mod seal;
+mod seal_file;
 mod settings;
 pub mod upgrade;
 

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use ebb_api::{Client, GatewayStatus, Home, HostGateway, Request, Seal, Uid};
 use ebb_gateway::server::{Meter, Service};
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
@@ -18,18 +17,12 @@ use crate::files;
 use crate::gateway::logins::Logins;
 use crate::gateway::maintenance::awaits_endpoint;
 use crate::runtime::off_thread;
+use crate::seal_file::{FORMAT, SealFile, saved_in, seal_file};
 
-const FORMAT: u32 = 1;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOK_WHILE_SEALING: Duration = Duration::from_millis(50);
 /// Each report is a write to the store, so a count of connections that has hardly changed waits this long.
 const SMALL_NEWS_EVERY: Duration = Duration::from_secs(15);
-
-#[derive(Serialize, Deserialize)]
-struct SealFile {
-    format: u32,
-    seal: Option<Seal>,
-}
 
 #[derive(Clone, Default)]
 struct Known {
@@ -48,18 +41,6 @@ pub(crate) struct Sealer {
 
 fn boot_file(folder: &Path) -> PathBuf {
     folder.join("boot.json")
-}
-
-fn seal_file(folder: &Path) -> PathBuf {
-    folder.join("seal.json")
-}
-
-pub(crate) fn saved_in(folder: &Path) -> Option<Seal> {
-    match files::read_json(&seal_file(folder)) {
-        Ok(SealFile { format: FORMAT, seal }) => seal,
-        // The orchestrator lifts a seal that has no reason.
-        _ => seal_file(folder).exists().then(|| Seal { id: Uid(rand::random()), ..Seal::default() }),
-    }
 }
 
 /// For an agent that starts, and finds no gateway running.

@@ -1,13 +1,12 @@
 //! The host's identity: trading a token for it, renewing it, and noting in it whom its processes are to trust.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Context;
-use ebb_api::{Credentials, Error, ErrorKind, Home, Issued, Login, Objects, Result};
-use ebb_tls::{Identity, Key, Keyring, Trust};
-use tokio::sync::{Mutex, watch};
+use ebb_api::{Credentials, Error, ErrorKind, Home, Issued, Login, Result};
+use ebb_tls::{Identity, Key, Keyring};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
@@ -17,22 +16,6 @@ use crate::runtime::off_thread;
 use crate::{Settings, Setup, files};
 
 const LOOK_EVERY: Duration = Duration::from_secs(5);
-
-#[derive(Default)]
-pub(super) struct Renewal {
-    /// The authority's id and its trust, while the agent follows the orchestrator.
-    published: watch::Sender<Option<(u64, Trust)>>,
-    /// Held while the file is replaced.
-    turn: Mutex<()>,
-    is_token_spent: AtomicBool,
-}
-
-impl Renewal {
-    pub fn follow(&self, objects: Option<&Objects>) {
-        let news = objects.map(|objects| (objects.authority().id, objects.trust()));
-        self.published.send_if_modified(|known| std::mem::replace(known, news) != *known);
-    }
-}
 
 /// Returns once the host has an identity. No pod can run without one.
 pub(super) async fn obtain(settings: &Settings, home: &Home, dir: &HostDir) -> anyhow::Result<()> {

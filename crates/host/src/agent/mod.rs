@@ -13,6 +13,7 @@ mod place;
 mod pod;
 mod processors;
 mod records;
+mod renewal;
 mod reporter;
 mod shared;
 mod trash;

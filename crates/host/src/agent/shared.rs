@@ -7,7 +7,7 @@ use ebb_api::{Client, Home, Place, Upgrade};
 use futures::future::join_all;
 use tokio::sync::{Notify, Semaphore, watch};
 
-use super::identity;
+use super::renewal::Renewal;
 use super::reporter::Reporter;
 use super::trash::Trash;
 use crate::Settings;
@@ -35,7 +35,7 @@ pub(super) struct Agent {
     pub labelling: Semaphore,
     pub saving_pods: Semaphore,
     pub reporter: Reporter,
-    pub renewal: identity::Renewal,
+    pub renewal: Renewal,
     pub trash: Trash,
     /// Told whenever a member runs here, or a seal is asked for, which only a gateway can confirm.
     pub needs_gateway: Notify,

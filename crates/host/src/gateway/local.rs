@@ -4,40 +4,29 @@
 //! (`permit.rs`), so it serves on and starts again while that is down. `upgrade.rs` replaces its program.
 
 mod permit;
+mod settings;
 mod upgrade;
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
-use ebb_api::{Error, Home, LocalGatewayReport, validate_name};
+use anyhow::{Context, Result};
+use ebb_api::{Error, LocalGatewayReport};
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
 use ebb_protocol::format;
 use ebb_protocol::traffic::Inquiry;
-use ebb_tls::{Keyring, SUPPLIED};
-use rustix::net::listen;
+use ebb_tls::Keyring;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use self::permit::Permits;
+pub use self::settings::Settings;
 use self::upgrade::Predecessor;
 use super::logins::Logins;
 use super::{REPORT_EVERY, stop};
 use crate::{files, limits};
-
-pub struct Settings {
-    pub home: Home,
-    pub cluster: String,
-    pub listen: SocketAddr,
-    /// The orchestrator's, unless it is the home's.
-    pub url: Option<String>,
-    pub token_file: PathBuf,
-    pub threads: usize,
-}
 
 struct Local {
     settings: Settings,
@@ -82,47 +71,6 @@ pub fn run(settings: Settings) -> Result<()> {
             never = local.logins.keep_certificate(&local.settings.home) => never,
         }
     })
-}
-
-impl Settings {
-    fn check(&self) -> Result<()> {
-        validate_name("cluster", &self.cluster)?;
-        let (ip, file) = (self.listen.ip(), self.home.root().join(SUPPLIED));
-        ebb_tls::keep_supplied(self.home.root()).with_context(|| format!("cannot use {}", file.display()))?;
-        self.need_tls_if(!ip.is_loopback(), &format!("{ip} is not a loopback address"))?;
-        if ip.is_unspecified() {
-            bail!(Error::invalid(format!(
-                "clients' maps name the gateway's address, so --listen needs one, and not {ip}"
-            )));
-        }
-        Ok(())
-    }
-
-    fn need_tls_if(&self, is_needed: bool, why: &str) -> Result<()> {
-        let file = self.home.root().join(SUPPLIED);
-        if is_needed && !file.exists() {
-            let advice =
-                format!("put a certificate for {} and its key in {}", self.listen.ip(), file.display());
-            bail!(Error::refused(format!("{why}, so clients must use TLS; {advice}")));
-        }
-        Ok(())
-    }
-
-    fn bind(&self) -> Result<TcpListener> {
-        let listener = match TcpListener::bind(self.listen) {
-            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
-                bail!("another program listens on {}; stop it, or choose another --listen", self.listen)
-            }
-            bound => bound.with_context(|| format!("cannot listen on {}", self.listen))?,
-        };
-        // The longest queue that the system allows, for a pool that connects all at once.
-        listen(&listener, i32::MAX)?;
-        Ok(listener)
-    }
-
-    fn folder(&self) -> PathBuf {
-        self.home.root().join("gateways").join(format!("{}-{}", self.cluster, self.listen))
-    }
 }
 
 impl Local {

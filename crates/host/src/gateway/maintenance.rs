@@ -14,14 +14,15 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::folder::{endpoint_folder, folders_of_hosts};
+use crate::files;
 use crate::runtime::off_thread;
-use crate::{files, seal};
+use crate::seal_file::saved_in;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// When the first runs out, if all of the home's hosts are sealed for one.
 fn maintenance_until(home: &Home) -> Option<jiff::Timestamp> {
-    folders_of_hosts(home).map(|it| seal::saved_in(&it)?.maintenance_until).min()?
+    folders_of_hosts(home).map(|it| saved_in(&it)?.maintenance_until).min()?
 }
 
 fn try_lock(home: &Home) -> Result<Option<File>> {

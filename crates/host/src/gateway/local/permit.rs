@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use tracing::warn;
 
-use super::Settings;
+use super::settings::Settings;
 use crate::files;
 use crate::runtime::off_thread;
 
