@@ -136,7 +136,8 @@ fn stock_clients_connect_while_the_coordinators_have_no_quorum() {
     });
 
     for mut round in [redis_cli(&url), redis_py(&url, "3"), redis_rs(&url), ioredis(&url, "default")] {
-        let mut keys = (0..1000).map(|number| format!("key:{number}")).filter(is_healthy).cycle();
+        // Some rounds also write `count:KEY`, which the tag keeps in the same shard.
+        let mut keys = (0..1000).map(|number| format!("{{key:{number}}}")).filter(is_healthy).cycle();
         eventually("a healthy shard to serve", || (round(&keys.next()?) == "ok").then_some(()));
     }
 }
