@@ -31,6 +31,7 @@ debian() {
 need redis-server redis-server=8.8 redis-server
 need kubectl kubernetes-client kubernetes-client
 need chromium - chromium
+need strip - binutils
 need npm nodejs npm
 need python3 python python3-venv
 # Debian has no package of nextest, or of Valkey 9, without which fewer commands are compared.

@@ -16,7 +16,6 @@ import harness
 from harness import *
 from stock_clients import PROGRAMS
 
-NEW = EBB
 CLIENTS = os.environ.get("CLIENTS", "redis-py,asyncio,ioredis,node-redis,redis-rs").split(",")
 WAYS = os.environ.get("WAYS", "lone,lone,transaction,stream")
 mishaps, heard, waits, stalls, doing = collections.Counter(), {}, [], [], ["start"]
@@ -176,7 +175,9 @@ def alarms():
 
 with Lab() as lab:
     signal.alarm(280 if "--brief" in sys.argv else 900)
-    OLD = str(lab.root / "ebb")
+    OLD, NEW = str(lab.root / "ebb"), str(lab.root / "ebb-new")
+    # Debug information makes a program over three times as large, and each new process hashes its whole program.
+    subprocess.run(["strip", "--strip-debug", "-o", NEW, EBB], check=True)
     shutil.copy(NEW if "--control" in sys.argv else os.environ["EBB_PREVIOUS"], OLD)
     if "--control" in sys.argv:
         with open(OLD, "ab") as file:
