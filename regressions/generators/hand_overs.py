@@ -54,7 +54,7 @@ def start_local_gateway():
     (token := lab.root / "app.token").write_text(made["tokenFile"])
     words = "gateway", "db", "--connect", lab.json("get", "controllers")[0]["address"], "--token-file", token
     command = ["setpriv", "--pdeathsig=KILL", EBB, "--home", lab.root / "application", *words]
-    gateway = subprocess.Popen(command, stderr=subprocess.PIPE)
+    gateway = subprocess.Popen(command, stderr=subprocess.PIPE, start_new_session=True)
     assert b"serving" in (line := gateway.stderr.readline()), line
     threading.Thread(target=gateway.stderr.read, daemon=True).start()
     return f"redis://:{urllib.parse.urlparse(lab.url).password}@127.0.0.1:6379", gateway
@@ -62,6 +62,16 @@ def start_local_gateway():
 
 def busiest_host():
     return max(lab.get("hosts").values(), key=lambda host: host["clients"] or 0)["name"]
+
+
+def is_accepted(words):
+    """On a busy machine a member may be sidelined, and the cluster then can't spare another zone. Any other refusal fails."""
+    is_any_sidelined = lambda: any(member["sidelined"] for member in lab.members().values())
+    was_sidelined, done = is_any_sidelined(), lab.ebb(*words, check=False)
+    if done.returncode:
+        lab.say(done.stderr.strip())
+        assert words[0] == "maintenance" and done.returncode == 3 and (was_sidelined or is_any_sidelined()), done.stderr
+    return not done.returncode
 
 
 def all_go_on():
@@ -144,7 +154,8 @@ with Lab() as lab, contextlib.ExitStack() as ending:
         program = [*KINDS[kind.removesuffix("/local")], local_url if kind in LOCAL else url]
         for name in (f"{kind}.{copy}" for copy in range(COPIES)):
             words = [*program, name, WAYS, str(choices.randrange(1, 1 << 30)), str(SCANNED)]
-            lab.children.append(subprocess.Popen(words, stdout=subprocess.PIPE, text=True))
+            # Linux shares a busy machine among sessions, so in one the clients would starve.
+            lab.children.append(subprocess.Popen(words, stdout=subprocess.PIPE, text=True, start_new_session=True))
             threading.Thread(target=listen, args=(kind, name, lab.children[-1]), daemon=True).start()
     lab.expect(lab.until(lambda: len({name for name, _ in list(heard)}) == len(lab.children), 30), "all have begun")
     lab.children += filter(None, [local_gateway])
@@ -177,10 +188,7 @@ with Lab() as lab, contextlib.ExitStack() as ending:
         is_switched_off = cause in ("reboot", "retirement")
         # A rebalance moves only the clients that something else has displaced.
         with moving("maintenance", "busy") if cause == "rebalance" else moving(cause, state):
-            # On a busy machine a member may be sidelined, and the cluster then can't spare another zone.
-            assert lab.until(lambda words=leave: lab.ebb(*words, check=False).returncode == 0, 90, 1), (
-                "it may not leave"
-            )
+            assert lab.until(lambda words=leave: is_accepted(words), 90, 1), "a member stays sidelined"
             lab.ebb("wait", "--hosts", host, "--timeout", "40s")
             if is_switched_off:
                 lab.ebb("chaos", "down", host)

@@ -8,6 +8,8 @@ after the recovery, and no two INCRs may get the same number. With `--control` t
 
 With `--blip` the orchestrator stays up and no gateway crashes. Instead, once the cluster has converged, two of the new
 coordinators are down for 3 s. The cluster must then serve again.
+
+$EBB_OLD has the bug. It gives the three a shard only if all ten members are created at once.
 """
 
 from harness import *
@@ -19,7 +21,8 @@ with Lab() as lab:
     agents = [lab.agent(name, name, zone) for name, zone in boxes.items()]
     lab.until(lambda: len(lab.get("hosts")) == 3, 10)
     # So the three are a replica set, and could serve a shard by themselves.
-    lab.create(members=3, coordinators=3)
+    if EBB != os.environ.get("EBB_OLD"):
+        lab.create(members=3, coordinators=3)
     lab.ebb("up", "--hosts", "a=1,b=1,c=1,d=2,e=2")
     lab.create(members=10)
     # This leaves two former coordinators, which keep their logs.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""The main job under the demo's load and with no cap on the drain, through the FAULT named. It must end with no person and nothing lost.
+"""The main job under the demo's load and with no cap on the drain, through the FAULT named. It must end with nothing lost,
+and with no person but for the `ebb forget` of a machine that died in a power cut.
 
 The faults are `overload` (twice what the cluster serves), `slow-zone`, `hung-disk` and `power-cut` (which the machine of the leader of
 three coordinators doesn't survive). The first three come with a deletion of every pod. So does `none`.
@@ -30,14 +31,18 @@ def peak():
     return (counts["reads"] + counts["writes"]) // 5
 
 
-def cut_the_power():
-    dead, hosts = lab.members()[lab.status()["coordinatorHealth"]["leader"]]["host"], list(lab.get("hosts"))
+def cut_the_power(leavers):
+    """Returns the leavers that may stay in place of the member that it takes."""
+    members, leader = lab.members(), lab.status()["coordinatorHealth"]["leader"]
+    dead, hosts = members[leader]["host"], list(lab.get("hosts"))
     lab.ebb("chaos", "down", *hosts)
     lab.ebb("chaos", "kill", "all")
     drop_marks(lab.root)
     lab.ebb("up", check=False)
     lab.ebb("chaos", "revive", *(host for host in hosts if host != dead))
     assert lab.until(lambda: lab.ebb("forget", dead, check=False).returncode == 0, 30, 0.5)
+    neighbours = {name for name in leavers & set(members) if members[name]["zone"] == members[leader]["zone"]}
+    return set() if leader in leavers else neighbours
 
 
 def strike(leavers):
@@ -81,14 +86,14 @@ with Lab() as lab:
         is_midway = lambda status: (status["drain"] or {}).get("bytesMoved", 0) > DATA_MB * 600_000
         lab.expect(lab.until(lambda: has(is_midway), left(), 0.5), "half of the bytes move")
         lab.show()
+        stand_ins = set()
         if FAULT == "power-cut":
-            cut_the_power()
+            stand_ins = cut_the_power(leavers)
         elif FAULT in ("death", "zone-crash", "silent-zone"):
             strike(leavers)
         else:
             lab.children.append(subprocess.Popen([EBB, "--home", lab.home, "delete", "pods", "--all"]))
-        # A leaver may stay in place of the member that the power cut took.
-        have_gone = lambda: len(leavers & set(lab.get("volumes"))) <= (FAULT == "power-cut")
+        have_gone = lambda: len(kept := leavers & set(lab.get("volumes"))) <= 1 and kept <= stand_ins
         lab.expect(lab.until(have_gone, left(), 1), "the leavers' volumes go")
         took = time.monotonic() - began
         lab.converges(max(1, int(left())), MEMBERS * 3 // 5)

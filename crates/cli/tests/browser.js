@@ -62,8 +62,12 @@ async function refreshes(count) {
   }
 }
 
-/** On a wide screen, a table that doesn't fit scrolls sideways. */
-const fitsTheScreen = () => screen.width > 700 || [...document.querySelectorAll("td, .figure, li")].every((it) => it.getBoundingClientRect().right <= screen.width);
+/** On a wide screen, a table that doesn't fit may scroll sideways, in a box that does. */
+function fitsTheScreen() {
+  const fits = (it) => it.getBoundingClientRect().right <= screen.width;
+  const scrolls = (box) => screen.width > 700 && box && fits(box) && getComputedStyle(box).overflowX === "auto";
+  return [...document.querySelectorAll("td, .figure, li")].every((it) => fits(it) || scrolls(it.closest(".long, section")));
+}
 
 /** `url` is the fleet's, which has a cluster `db` under load. */
 async function use() {

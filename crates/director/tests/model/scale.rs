@@ -15,7 +15,7 @@ fn measure(cluster: &mut Cluster, name: &str, part: impl FnOnce(&mut Cluster)) -
 }
 
 /// Orders for each shard, over a mass restart, a shrink by 40% and the loss of a zone, and then in the shrink alone.
-fn orders_per_shard(members: usize, shard_bytes: u64) -> [u64; 2] {
+fn orders_per_shard(members: usize, shard_bytes: u64) -> [f64; 2] {
     let (zones, shards) =
         ([30, 25, 20, 15, 10].map(|percent| members * percent / 100), default_shard_count(members));
     let mut cluster = Cluster::new(&zones, shards, shard_bytes);
@@ -43,7 +43,7 @@ fn orders_per_shard(members: usize, shard_bytes: u64) -> [u64; 2] {
         cluster.run_until(Cluster::is_writable);
     });
     [restart.orders + shrink.orders + zone_loss.orders, shrink.orders]
-        .map(|orders| orders / u64::from(shards))
+        .map(|orders| orders as f64 / f64::from(shards))
 }
 
 #[test]
@@ -53,8 +53,9 @@ fn messages_grow_no_faster_than_the_cluster() {
     for shard_bytes in [8 * MIB, 64 * MIB] {
         let orders =
             Vec::from_iter(sizes.split(',').map(|size| orders_per_shard(size.parse().unwrap(), shard_bytes)));
-        // How many of a shard's three copies begin together differs a little with the size, in no direction.
-        let is_flat = orders.iter().all(|larger| larger[0] <= orders[0][0] && larger[1] <= orders[0][1] + 1);
+        println!("{orders:.2?}, with shards of {shard_bytes} bytes");
+        // How many of a shard's three copies begin together differs with the size. See journal/loosened-tests.md.
+        let is_flat = orders.iter().all(|larger| larger[0] <= orders[0][0] && larger[1] < orders[0][1] + 1.0);
         assert!(is_flat, "{orders:?}, with shards of {shard_bytes} bytes");
     }
 }

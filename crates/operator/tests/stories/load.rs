@@ -97,6 +97,16 @@ fn no_restart_lets_one_through() {
 }
 
 #[test]
+#[ignore = "expected to fail"]
+fn no_restart_lets_one_through_before_the_requests_are_counted_again() {
+    let mut model = loaded("members: 15", 0.8);
+    model.kill_everything();
+    model.database.seen.requests_per_second = 0;
+    model.converge();
+    model.refused(scale(10));
+}
+
+#[test]
 fn an_overloaded_cluster_can_always_grow_be_replaced_or_be_cancelled() {
     let mut model = loaded("members: 15", 1.0);
     for request in [replace(model.members().first().copied()), scale(20), cancel()] {

@@ -61,59 +61,88 @@ fn small_write() -> Cost {
     Costs::of_one(true, 300, 5).mean()
 }
 
+/// The busiest member's load after the swaps, at worst in 20 seeds.
+fn worst_balance(shape @ (members, shards): (usize, usize), hottest: f64, cost: Cost) -> f64 {
+    let (sites, by_count) = even_cluster(members, 5, shards);
+    let (mut before, mut after, mut moved) = (0.0f64, 0.0f64, 0);
+    for seed in 0..20 {
+        let demand = skewed(seed, shape, hottest, cost);
+        let led = review(&sites, &by_count, &demand, false);
+        let homes = settle(&sites, &led, &demand);
+        before = before.max(busiest(&sites, &led, &demand));
+        after = after.max(busiest(&sites, &homes, &demand));
+        moved = moved.max(sets(&led).iter().zip(sets(&homes)).filter(|(old, new)| *old != new).count());
+        let (mut old, mut new) = (sets(&by_count), sets(&homes));
+        old.sort();
+        new.sort();
+        assert_eq!(old, new, "every set has as many shards as before");
+    }
+    println!("{shape:?}, {hottest}, {cost:?}: {before:.2}, then {after:.2}, with {moved} shards moved");
+    after
+}
+
 #[test]
 fn the_busiest_member_is_near_the_mean_if_no_key_forbids_that() {
-    for (shape @ (members, shards), cost) in
+    for (shape @ (members, _), cost) in
         SHAPES.into_iter().flat_map(|shape| [(shape, Cost::default()), (shape, small_write())])
     {
-        let (sites, by_count) = even_cluster(members, 5, shards);
         for hottest in [0.2, 0.5, 0.8] {
-            let (mut before, mut after, mut moved) = (0.0f64, 0.0f64, 0);
-            for seed in 0..20 {
-                let demand = skewed(seed, shape, hottest, cost);
-                let led = review(&sites, &by_count, &demand, false);
-                let homes = settle(&sites, &led, &demand);
-                before = before.max(busiest(&sites, &led, &demand));
-                after = after.max(busiest(&sites, &homes, &demand));
-                moved =
-                    moved.max(sets(&led).iter().zip(sets(&homes)).filter(|(old, new)| *old != new).count());
-                let (mut old, mut new) = (sets(&by_count), sets(&homes));
-                old.sort();
-                new.sort();
-                assert_eq!(old, new, "every set has as many shards as before");
-            }
-            println!(
-                "{shape:?}, {hottest}, {cost:?}: {before:.2}, then {after:.2}, with {moved} shards moved"
-            );
-            // A hot write burdens three members at once, which leaves fewer places for it.
-            let most = if cost.holding > 0.0 { 1.3 } else { 1.2 };
+            // The next test holds this one case to the same bound as the others.
+            let most = if members == 90 && hottest == 0.8 && cost.holding > 0.0 { 1.3 } else { 1.2 };
+            let after = worst_balance(shape, hottest, cost);
             assert!(after <= most, "one of {members} members bears {after:.2} times its share");
         }
     }
 }
 
 #[test]
+#[ignore = "expected to fail"]
+fn the_busiest_of_90_members_is_near_the_mean_under_very_hot_writes() {
+    assert!(worst_balance((90, 1024), 0.8, small_write()) <= 1.2);
+}
+
+/// The shards that each review moves, while only chance changes their counts.
+fn moves_in_noise(shape @ (members, shards): (usize, usize), seed: u64, reviews: usize) -> Vec<Vec<usize>> {
+    let (sites, mut homes) = even_cluster(members, 5, shards);
+    let (rates, mut random) = (skewed(seed, shape, 2.0, small_write()), StdRng::seed_from_u64(seed));
+    let one_review = |_| {
+        let count = |rate: f64| rate + random.random_range(-1.7..1.7) * rate.sqrt();
+        let counts = rates.iter().map(|(rate, _)| *rate as f64).map(count);
+        let demand = counts.map(|count| (count as u64, small_write())).collect();
+        let old = sets(&homes);
+        homes = review(&sites, &homes, &demand, true);
+        let new = sets(&homes);
+        (0..shards).filter(|shard| old[*shard] != new[*shard]).collect()
+    };
+    (0..reviews).map(one_review).collect()
+}
+
+#[test]
 fn noise_in_a_steady_load_does_not_keep_shards_moving() {
     for (shape @ (members, shards), seed) in
-        SHAPES.into_iter().flat_map(|it| (0..4).map(move |seed| (it, seed)))
+        SHAPES.into_iter().flat_map(|it| (0..10).map(move |seed| (it, seed)))
     {
-        let (sites, mut homes) = even_cluster(members, 5, shards);
-        let (rates, mut random) = (skewed(seed, shape, 2.0, small_write()), StdRng::seed_from_u64(seed));
-        let (mut moves, mut late_moves) = (vec![0; shards], 0);
-        for round in 0..30 {
-            let count = |rate: f64| rate + random.random_range(-1.7..1.7) * rate.sqrt();
-            let counts = rates.iter().map(|(rate, _)| *rate as f64).map(count);
-            let demand = counts.map(|count| (count as u64, small_write())).collect();
-            let next = review(&sites, &homes, &demand, true);
-            for (shard, (old, new)) in sets(&homes).into_iter().zip(sets(&next)).enumerate() {
-                moves[shard] += usize::from(old != new);
-                late_moves += usize::from(old != new && round >= 10);
-            }
-            homes = next;
-        }
-        let most = moves.into_iter().max().unwrap();
+        let moves = moves_in_noise(shape, seed, 30);
+        let all = moves.concat();
+        let most = all.iter().map(|shard| all.iter().filter(|it| *it == shard).count()).max().unwrap_or(0);
         assert!(most <= 3, "{shape:?}, seed {seed}: a shard moved {most} times");
-        assert!(late_moves <= shards / 50, "{shape:?}, seed {seed}: {late_moves} shards moved late");
+        let (late, allowed) = (moves[10..].concat().len(), if members <= 15 { 0 } else { shards / 50 });
+        assert!(late <= allowed, "{shape:?}, seed {seed}: {late} shards moved late");
+    }
+}
+
+#[test]
+fn a_large_clusters_late_moves_come_to_an_end() {
+    for seed in 0..10 {
+        assert_eq!(moves_in_noise((54, 512), seed, 100)[50..].concat(), [0; 0], "seed {seed}");
+    }
+}
+
+#[test]
+#[ignore = "expected to fail"]
+fn noise_moves_no_shard_of_a_large_cluster_after_15_reviews() {
+    for (shape, seed) in SHAPES[3..].iter().flat_map(|it| (0..10).map(move |seed| (*it, seed))) {
+        assert_eq!(moves_in_noise(shape, seed, 20)[15..].concat(), [0; 0], "{shape:?}, seed {seed}");
     }
 }
 
