@@ -208,6 +208,31 @@ Six more clients used one `ebb gateway` throughout, which was told to upgrade it
 
 All but two of valkey-glide's errors at the local gateway were its own timeouts.
 
-**All three runs still fail,** since in nearly every hand-over some worker took over 20 s. Most were scans, and most of those were at the local gateway, whose one thread served six clients. That wasn't traced.
+**All three runs still fail,** since in nearly every hand-over some worker took over 20 s. Most were scans, and most of those were at the local gateway, whose one thread served six clients.
 With seed 43, valkey-glide timed out from its fifth hand-over to the end, which fits [its known hang](bugs/second-redirect-hangs-glide.md).
-Two earlier runs, of 143 moves, ended when a maintenance was refused. The generator now waits until it is accepted.
+Two earlier runs, of 143 moves, ended when a maintenance was refused. The generator now waits while a member is sidelined.
+
+### Why workers took over 20 s
+
+The clients starved, and the script made that worse. Linux shares a busy machine among sessions. Each host has its own, while all 19 clients and the local gateway had one between them.
+We read each process's times from `/proc`, and had a probe in a session of its own write and scan meanwhile. Both runs are of 72305d66 with seed 43, at a load of 255 to 434.
+
+| | One session, 4 hand-overs | A session each, 2 hand-overs |
+|---|---|---|
+| Processors for all the clients and the local gateway | 0.5 to 0.9 | 1.7 to 1.8 |
+| The local gateway ran for | 3 to 5% of the time | 14% |
+| It was ready and waited for a processor, summed over its threads | 105 to 116% | 54 to 56% |
+| The probe's median write at a host's gateway | 9 to 57 ms | 61 to 97 ms |
+| The same at the local gateway | 213 to 482 ms | 66 to 74 ms |
+| The probe's scan at a host's gateway | 0.9 to 7.7 s | 5.5 to 8.1 s |
+| The same at the local gateway | 64 to 154 s | 5.1 to 6.5 s |
+| Workers that took over 20 s | 12 to 20 | 2 or 3, and 5 in a third that we cut short |
+
+So the local gateway is no slower than a host's, once it gets the same share. The generator now gives each process a session, and keeps its limit.
+
+The limit is also on whole calls, and some are long. A stream is 1,000 turns of a timer, which took over 20 s while no reply took over 3.7 s. A scan walks every key, and the workers keep adding keys,
+so it grew from 66 pages to 499 in seven minutes. redis-rs scans with the default `COUNT`, which needs several times as many. Its scans and valkey-glide's were nearly all that stayed late, and with a session each they ended within 60 s.
+valkey-glide's [known hang](bugs/second-redirect-hangs-glide.md) may account for some of its delays.
+
+No run here doubled or reordered a write. With only redis-rs, valkey-glide and ioredis, each also at the local gateway, three hand-overs passed at a load of over 200.
+**With all of its clients, the generator still fails its limit at that load,** and it hasn't been run on a quiet machine.

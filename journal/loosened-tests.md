@@ -40,3 +40,45 @@ A model that had changed none of these read each commit. It ran two of the scrip
 | `a_dead_members_repairs_go_to_many_members_though_an_empty_one_has_taken_its_place` | 525fc128 | The same balance is demanded of the plan after the repairs, and the first plan must say that it awaits them. | As strict about the end, which takes two plans |
 
 None of these changes weakens a check of a lost write or a wrong answer.
+
+## Tests changed up to 72305d66
+
+A third model, which had changed none of these, read them. Runs are of debug builds, at a load of 190 to 290 on 32 cores.
+
+### Made strict again
+
+| Test | Today | Where Ebb misses the old limit |
+|---|---|---|
+| `the_busiest_member_is_near_the_mean_if_no_key_forbids_that` | 29 of its 30 cases must stay within 1.2 again. The worst of them is 1.18. | One case reaches 1.26. It keeps 1.3, and `the_busiest_of_90_members_is_near_the_mean_under_very_hot_writes` demands 1.2 and is expected to fail. |
+| `noise_in_a_steady_load_does_not_keep_shards_moving` | It has 10 seeds again, and up to 15 members may move nothing after 10 reviews. `a_large_clusters_late_moves_come_to_an_end` demands no move in the last 50 of 100 reviews of 54 members. That bound was chosen after the figures were seen. | With 54 or 90 members, 10 of 18 runs moved shards after the 15th review, two or four at a time. The latest was the 44th of 100. `noise_moves_no_shard_of_a_large_cluster_after_15_reviews` is expected to fail. |
+| `messages_grow_no_faster_than_the_cluster` | It no longer rounds. The larger shrink must take less than one more order for each shard, which is the most that the first test's rounding could hide. The total may not grow at all. | Nowhere. The first test failed on rounding, as the figures below show. |
+| `generators/hand_overs.py` | A refusal fails the run, unless it is of a maintenance while `status` shows a sidelined member. No run met that exception. | The exception is what the manual describes. For its limit of 20 s, see [the trace](fences.md#why-workers-took-over-20-s). |
+| `recover_leaves_a_second_quorum` | It creates all ten members at once on 02cd9fd, and there it gave an old value and one `INCR` number twice. Today's build passes. Both setups assert the same state before the fault. | Nowhere. But the newer setup alone can't show the bug: that release broke the trio up in a growth to 5, 6, 7, 8 or 10. |
+| The browser's check of width | At 1280 pixels, each cell must be on the screen, or in a box that is and that scrolls. It failed for a page that was made too wide, and for a table that was clipped. | A wide table scrolls by design, so the first check depended on its contents. |
+| The power cut in `measures/main_job_through_faults.py` | It let any one leaver stay. That leaver must now be of the dead member's zone, and none may stay if the dead one was leaving. It passed with 15 members. Its heading now admits the `ebb forget`. | Nowhere. |
+| `no_client_and_no_restore_writes_a_collection_before_the_finalize` (72305d66) | It is unchanged. It waits out only the refusal that names the finalize, and the counts must be exact, so it is stricter about the old cluster. But the restored one had to take the write at once. | Four of four requests were refused after the command had returned, for about 0.3 s. `finalize_returns_before_gateways_know` is expected to fail. |
+
+A shrink's orders for each shard don't follow the cluster's size:
+
+| Members | 100 | 200 | 300 | 400 | 500 | 600 |
+|---|---|---|---|---|---|---|
+| Shards of 8 MiB | 7.42 | 8.29 | 8.42 | 8.08 | 7.18 | 8.52 |
+| Shards of 64 MiB | 14.04 | 14.06 | | 14.46 | 14.32 | |
+
+### Left as they are
+
+| Test | The change | Verdict |
+|---|---|---|
+| `deferred_compactions_wait_until_a_tree_is_crowded…` (7965c06a) | Compactions begin at 24 runs and not 36, since [the rule changed](putting-merges-off.md). It still checks both sides of the limit, and now also that nothing is left to read. | As strict |
+| `members_that_are_cut_from_the_leader_alone…` (b4d8bb66) | The old one was ignored, and asked for [what caused another bug](bugs/relayed-members-pass-for-sound.md). It demands sessions while the zones are needed, and none afterwards. | As strict, for the new rule |
+| `a_coordinators_host_fills_up_and_the_others_carry_on` (26757710) | It takes the log's new reserve away, so that the log still runs out of room. The checks are the same. | As strict |
+| `shrink_leaves_hot_keys_cold` (c3af530b) | The script didn't change. It is the member that waits longer. In one run the hot keys took 9 reads, of 500 allowed. The run still failed, since the closing read-back of 600 MiB outlasted its 25 s. | As strict |
+| `restart_on_full_disks_stops_reads` (8e2292a1) | It has three rounds for one, and is expected to fail. A twin with 24 members holds the part that was fixed. | Stricter |
+| `long_keys_and_long_runs…` (82f9c812) | 99% of its keys are long, where half were, and it has twice as many. We tried 80%, and the index no longer filled, which is that commit's purpose. `a_few_long_keys_stay_out_of_the_index` reads a mixture back. | As strict |
+| `cancelled_file_passes_for_a_scale` | It tries the old size before a file is applied, behind a cancelled scale. The manual says that an applied file lifts the guard. | Wrong before |
+| `recovery_waits_for_destroyed_members` | It names leavers that have no seat. The checks are the same. | As strict |
+| `shrink_with_three_large_tags_never_ends` | It starts from 15 members, to find three separate replica sets. The tags, the target and the checks are the same. | As strict |
+| `check_hash_sessions.py` | The key lives 1 s and not 200 ms. It is still read before its deadline, and 300 ms after. | As strict |
+| `stock_clients_connect_while_the_coordinators_have_no_quorum` | A hash tag keeps a round's second key on the shard that was chosen. | As strict |
+| `forgotten_hosts_get_no_pods`, `forgotten_machine_evicts_its_successor` | The first takes its trio from a real replica set. Both wait for hosts to be ready before they begin. | As strict |
+| `live_upgrade_from_the_last_release` | It upgrades to a copy without debug information, which a starved machine hashes in time. The code and the limits are the same. | As strict |
