@@ -210,6 +210,15 @@ fn an_error_names_the_scripts_line() {
 }
 
 #[test]
+fn gsub_with_a_table_looks_only_at_the_first_capture() {
+    assert_eq!(run("return (('ab'):gsub('()($', {[3] = '!'}))"), text("ab!"));
+    assert_eq!(run("return (('ab'):gsub('(a)(b', {a = 'x'}))"), text("x"));
+    for call in ["'(a(b)', {}", "'(a)(b', type"] {
+        assert!(error(&format!("return ('ab'):gsub({call})")).contains("unfinished capture"), "{call}");
+    }
+}
+
+#[test]
 fn thousands_of_values_pass_through_a_call() {
     assert_eq!(run("return select('#', pcall(unpack, {}, 1, 7000))"), Ok(Reply::Integer(7001)));
     // Those that are kept compiled must leave the room.

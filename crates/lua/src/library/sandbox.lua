@@ -132,7 +132,7 @@ function safe_table.foreachi(list, visit)
   return visit_all(visit, ipairs(list))
 end
 
--- `search` gives a match's first and last place, and then its captures or else all of it.
+-- `search` gives a match's first and last place, and then its captures or else all of it. A table needs only the first.
 local search, check_gmatch = strings.search, strings.gmatch
 function safe_string.gmatch(...)
   local text, pattern = check_gmatch(...)
@@ -157,12 +157,13 @@ function safe_string.gsub(...)
     return text, most
   end
   local replacement, parts, count, kept, from = select(3, ...), {}, 0, 1, 1
+  local is_table = type(replacement) == "table"
   local function replace(first, last, ...)
     if not first then
       return false
     end
     local value
-    if type(replacement) == "table" then
+    if is_table then
       value = replacement[...]
     else
       value = replacement(...)
@@ -176,7 +177,7 @@ function safe_string.gsub(...)
     count, from = count + 1, (last < first and first or last) + 1
     return true
   end
-  while count < most and replace(search(text, pattern, from, true)) do
+  while count < most and replace(search(text, pattern, from, true, is_table)) do
   end
   return concat(parts) .. sub(text, kept), count
 end

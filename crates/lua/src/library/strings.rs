@@ -16,7 +16,7 @@ pub(super) fn fill(library: &Library) -> Result<()> {
     library.define("find", find)?;
     library.define("match", |call| {
         let from = start(call)?;
-        let found = search(call, from, true, true)?;
+        let found = search(call, from, true, Wanted::AllOrWhole)?;
         Ok(found.map_or_else(|| vec![Value::Nil].into(), |(_, captures)| captures))
     })?;
     library.define("rep", |call| {
@@ -30,7 +30,8 @@ pub(super) fn fill(library: &Library) -> Result<()> {
     library.define("search", |call| {
         let (from, may_anchor) = (call.integer(3)? as usize - 1, call.is_true(4));
         let is_past_anchor = may_anchor && from > 0 && call.string(2)?.as_bytes().starts_with(b"^");
-        with_places(call, if is_past_anchor { None } else { search(call, from, may_anchor, true)? })
+        let wanted = if call.is_true(5) { Wanted::FirstOrWhole } else { Wanted::AllOrWhole };
+        with_places(call, if is_past_anchor { None } else { search(call, from, may_anchor, wanted)? })
     })
 }
 
@@ -40,7 +41,7 @@ fn find(call: &Call) -> Result<MultiValue> {
     let (text, pattern, from) = (call.string(1)?.as_bytes(), call.string(2)?.as_bytes(), start(call)?);
     let is_plain = call.is_true(4) || !before_nul(&pattern).iter().any(|byte| b"^$*+?.([%-".contains(byte));
     if !is_plain {
-        return with_places(call, search(call, from, true, false)?);
+        return with_places(call, search(call, from, true, Wanted::All)?);
     }
     let offset = memmem::find(&text[from..], &pattern);
     call.state.charge_bytes(offset.unwrap_or(text.len() - from) + pattern.len())?;
@@ -61,11 +62,22 @@ fn start(call: &Call) -> Result<usize> {
     Ok((if place < 0 { place + length } else { place - 1 }).clamp(0, length) as usize)
 }
 
-/// With `wants_one`, the whole match stands in if the pattern has no captures.
-fn search(call: &Call, from: usize, may_anchor: bool, wants_one: bool) -> Result<Found> {
+/// The captures to return. One that was never closed is an error only if it is among them.
+enum Wanted {
+    All,
+    /// The whole match stands in if the pattern has no captures.
+    AllOrWhole,
+    FirstOrWhole,
+}
+
+fn search(call: &Call, from: usize, may_anchor: bool, wanted: Wanted) -> Result<Found> {
     with_matcher(call, may_anchor, |text, matcher| {
         let Some(whole) = next_match(call, matcher, from)? else { return Ok(None) };
-        let count = matcher.captures.len().max(wants_one.into());
+        let count = match wanted {
+            Wanted::All => matcher.captures.len(),
+            Wanted::AllOrWhole => matcher.captures.len().max(1),
+            Wanted::FirstOrWhole => 1,
+        };
         let value = |number| match capture(call, matcher, &whole, number)? {
             Ok(range) => call.make_string(&text[range]),
             Err(place) => Ok(Value::Number(place as f64)),
