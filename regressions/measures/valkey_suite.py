@@ -32,6 +32,7 @@ REASONS = {
     "Ebb has no WAIT, since every write waits, and no ACL": r"support 'wait|command 'acl'",
     "INFO counts neither scripts nor errors": r"number_of_cached_scripts|FLUSH ASYNC|errorrstat",
     "INFO counts no fields with deadlines": r"expired_fields metric|keys_with_volatile_items tracking",
+    "INFO counts no expired keys": r"\[s expired_keys\]",
     "A collection may take 1 MiB": r"collection is too large|may take 1 MiB",
     "A key may have 16 KiB": r"a key may have 16 KiB",
 }
@@ -43,12 +44,14 @@ proc valkey {args} {
     if {[lindex $args 2] eq 1} {$client read}
     return $client
 }
+set ::is_raw 0
 rename test run_test
 proc test {args} {
     if {[regexp -nocase {\m(b[lr]pop|blmove|b[lz]mpop|bzpop|wait_for_blocked)} $args]} {
         return [puts "\[err\]: [lindex $args 0]\nleft out"]
     }
     catch {ask readraw 0; ask discard}
+    catch {ask readraw $::is_raw}
     uplevel 1 [list run_test {*}$args]
 }
 rename r ask
@@ -69,6 +72,7 @@ proc r {args} {
         return OK
     }
     if {$::cur_test ne ""} {return [ask {*}$args]}
+    if {$command eq "readraw"} {set ::is_raw $verb}
     if {[catch {ask {*}$args} reply]} {return ""}
     return $reply
 }
