@@ -4,12 +4,21 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use ebb_api::words::{count, list};
-use ebb_api::{Client, ComparisonStatus};
+use ebb_api::{Client, ComparisonStatus, ErrorKind};
 
 use crate::output::{Format, Progress};
 
 pub async fn run(client: &Client, name: &str, format: Format) -> Result<()> {
-    let (round, mut progress) = (client.compare(name).await?, Progress::new());
+    let mut progress = Progress::new();
+    let round = loop {
+        match client.compare(name).await {
+            // The orchestrator has waited some seconds before it says so.
+            Err(error) if error.kind == ErrorKind::Conflict => {
+                progress.show(|| error.message.clone(), || error.message.clone());
+            }
+            round => break round?,
+        }
+    };
     let found = loop {
         let status = client.status(name).await?;
         if status.comparison.shards_left == 0

@@ -7,9 +7,9 @@ use std::{
 };
 
 use ebb_api::{
-    Action, Change, Command, Cursor, Delta, ErrorKind, Event, Filter, LONG_POLL, LogChunk, LogPosition,
-    Objects, Outcome, PodRow, Preview, ReplicaRow, Reply, Request, Resize, Result, Serial, ShardRow, Size,
-    Status, in_member_order, member_name,
+    Action, Change, Command, Cursor, Delta, Error, ErrorKind, Event, Filter, LONG_POLL, LogChunk,
+    LogPosition, Objects, Outcome, PodRow, Preview, ReplicaRow, Reply, Request, Resize, Result, Serial,
+    ShardRow, Size, Status, in_member_order, member_name,
 };
 use ebb_identity::Issuer;
 use ebb_protocol::{
@@ -39,6 +39,8 @@ const REJOIN_POLL: Duration = Duration::from_millis(50);
 const OPERATOR_PATIENCE: Duration = Duration::from_millis(300);
 const POLICY_PATIENCE: Duration = Duration::from_secs(3);
 const POLICY_POLL: Duration = Duration::from_millis(20);
+const CHOICE_PATIENCE: Duration = Duration::from_secs(5);
+const CHOICE_POLL: Duration = Duration::from_millis(250);
 const SILENCE_PATIENCE: Duration = Duration::from_secs(6);
 /// `ebb status` and a dry run answer within a second, so the coordinators get this long. Their own followers give a
 /// leader no longer.
@@ -477,10 +479,37 @@ impl Service {
 
     /// Begins to compare every shard's replicas, and returns the time by which `status` will name that round.
     pub async fn compare(&self, name: &str) -> Result<i64> {
+        self.await_choices(name).await?;
         let round = jiff::Timestamp::now().as_millisecond();
         match self.observer.ask(name, &AdminRequest::Compare(round)).await? {
             AdminReply::Done => Ok(round),
             _ => Err(unexpected_reply()),
+        }
+    }
+
+    /// It gives a conflict if they take long, so that the caller can say why it waits.
+    async fn await_choices(&self, name: &str) -> Result<()> {
+        let deadline = Instant::now() + CHOICE_PATIENCE;
+        loop {
+            let requests = lookup::cluster(&self.feed.read().objects, name)?.requests.clone();
+            if requests.choices.is_empty() {
+                return Ok(());
+            }
+            let AdminReply::Observation(seen) = self.observer.ask(name, &AdminRequest::Observe).await? else {
+                return Err(unexpected_reply());
+            };
+            let awaited = ebb_plan::awaited_choices(&requests, &seen);
+            if awaited.is_empty() {
+                return Ok(());
+            }
+            if Instant::now() >= deadline {
+                let members = Vec::from_iter(awaited.into_iter().map(|member| member_name(name, member)));
+                return Err(Error::conflict(format!(
+                    "the comparison waits until the choice against {} has taken effect; see `ebb status {name}`",
+                    ebb_api::words::list(&members)
+                )));
+            }
+            sleep(CHOICE_POLL).await;
         }
     }
 

@@ -6,7 +6,7 @@ use ebb_api::words::{count, list};
 use ebb_api::{ComparisonStatus, Harm, Mismatch, Requests};
 use ebb_protocol::admin::{Change, Hindrance, Observation, Standing};
 use ebb_protocol::comparison::{Choice, Choices};
-use ebb_protocol::{MemberId, ShardId};
+use ebb_protocol::{COPIES, MemberId, ShardId};
 use jiff::Timestamp;
 
 use crate::wait::Wait;
@@ -21,7 +21,25 @@ pub fn due(world: &World, seen: &Observation) -> Option<Change> {
         begun => begun,
     };
     let now = world.now.as_millisecond();
-    (now.abs_diff(last) >= DAY_MILLIS && !seen.comparisons.is_under_way()).then_some(Change::Compare(now))
+    let is_due = now.abs_diff(last) >= DAY_MILLIS && !seen.comparisons.is_under_way();
+    (is_due && awaited_choices(&world.cluster.requests, seen).is_empty()).then_some(Change::Compare(now))
+}
+
+/// The members against whom a choice has yet to be taken. No round may begin meanwhile, since its end would void that.
+pub fn awaited_choices(requests: &Requests, seen: &Observation) -> BTreeSet<MemberId> {
+    // A leader that is new, or is planning, names no disputes. Then the verdict itself must show one.
+    let may_be_hidden = |member: MemberId, shard: ShardId| {
+        let odd = seen.comparisons.odd_in(shard);
+        odd.len() >= COPIES
+            && odd.contains(&member)
+            && seen.members.iter().any(|it| it.spec.id == member && it.replicas > 0)
+            && !seen.blocked.iter().any(|it| it.kind == Hindrance::Disputed && it.shards.contains(&shard))
+    };
+    let is_awaited = |member: MemberId, choice: &Choice| {
+        let hidden = choice.shards.keys().copied().filter(|shard| may_be_hidden(member, *shard));
+        disputes_of(member, seen).chain(hidden).any(|shard| choice.is_for(shard, &seen.comparisons))
+    };
+    requests.choices.iter().filter(|(id, choice)| is_awaited(**id, choice)).map(|(id, _)| *id).collect()
 }
 
 /// What a person chooses by replacing these members now. No other way of leaving is such a choice.

@@ -68,7 +68,7 @@ pub use admission::{
 pub use advice::advise;
 pub use autoscale::{AUTOSCALER, Resizing, SAVE_INTERVAL, autoscale};
 pub use capacity::has_outsized_shards;
-pub use comparisons::choices_against;
+pub use comparisons::{awaited_choices, choices_against};
 pub use draft::{Orders, Step};
 pub use freeing::hosts_to_free;
 pub use guards::{check_keeps_scale, follow_autoscale, is_scaled_alike, scaled_away_after};

@@ -1,5 +1,7 @@
 //! `ebb replace` as a choice among replicas that differ.
 
+use std::time::Duration;
+
 use ebb_api::Stage;
 use ebb_protocol::admin::Change;
 use ebb_protocol::{MemberId, ShardId};
@@ -41,4 +43,32 @@ fn a_later_dispute_needs_a_new_command() {
         };
         assert!(choices.keys().eq([&LEAVER]) && choices[&LEAVER].shards.keys().eq([&ShardId(later)]));
     }
+}
+
+#[test]
+fn no_round_begins_until_a_choice_has_been_taken() {
+    let mut model = Model::cluster("members: 10, shards: 64");
+    find(&mut model, 0, &[1, 2, 3]);
+    model.ask(pause(true));
+    model.ask(replace([LEAVER]));
+    model.skip(Duration::from_secs(25 * 3600));
+    model.run_for(5);
+    assert!(!model.database.seen.comparisons.is_under_way(), "the daily round began");
+
+    let (requests, mut seen) = (model.snapshot().cluster.requests, model.database.observe().unwrap());
+    assert_eq!(ebb_plan::awaited_choices(&requests, &seen), [LEAVER].into());
+    // The shard has taken it, and waits for one against another member.
+    seen.blocked.iter_mut().for_each(|dispute| dispute.members.retain(|it| *it != LEAVER));
+    assert_eq!(ebb_plan::awaited_choices(&requests, &seen), [].into());
+    // A leader names no dispute while it plans, as it does after any replacement.
+    seen.blocked.clear();
+    assert_eq!(ebb_plan::awaited_choices(&requests, &seen), [LEAVER].into());
+    // The member's removal needs a round.
+    seen.members.iter_mut().filter(|it| it.spec.id == LEAVER).for_each(|it| it.replicas = 0);
+    assert_eq!(ebb_plan::awaited_choices(&requests, &seen), [].into());
+
+    // A choice that can no longer count holds nothing up.
+    find(&mut model, 0, &[1, 2, 3]);
+    model.run_for(5);
+    assert!(model.database.seen.comparisons.is_under_way() && model.database.rulings.is_empty());
 }
