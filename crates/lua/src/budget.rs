@@ -15,17 +15,13 @@ pub(crate) const BYTES_IN_A_STEP: usize = 64;
 #[derive(Clone, Copy, Default)]
 pub struct Budget {
     steps: usize,
-    /// Reading the thread's time takes a system call, so that waits for a tick of a cheaper clock.
-    last_tick: Option<Timespec>,
-    thread_time_at_first_tick: Option<Duration>,
+    stopwatch: Stopwatch,
 }
 
 impl Budget {
     /// Returns whether any is left.
     pub(crate) fn spend(&mut self, steps: usize) -> bool {
-        let tick = clock_gettime(ClockId::MonotonicCoarse);
-        let has_ticked = self.last_tick.replace(tick).is_some_and(|last| last != tick);
-        let steps = if has_ticked && !self.has_time() { MOST_STEPS } else { steps };
+        let steps = if self.stopwatch.has_just_passed(MOST_TIME) { MOST_STEPS } else { steps };
         self.steps = MOST_STEPS.min(self.steps.saturating_add(steps));
         self.steps < MOST_STEPS
     }
@@ -33,9 +29,22 @@ impl Budget {
     pub fn steps(&self) -> usize {
         self.steps
     }
+}
 
-    fn has_time(&mut self) -> bool {
-        let now = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it isn't negative");
-        now - *self.thread_time_at_first_tick.get_or_insert(now) <= MOST_TIME
+/// Of the thread's processor time. Reading that takes a system call, so it waits for a tick of a cheaper clock.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Stopwatch {
+    last_tick: Option<Timespec>,
+    thread_time_at_first_tick: Option<Duration>,
+}
+
+impl Stopwatch {
+    /// It says so only at a tick, so the caller must remember.
+    pub fn has_just_passed(&mut self, limit: Duration) -> bool {
+        let tick = clock_gettime(ClockId::MonotonicCoarse);
+        self.last_tick.replace(tick).is_some_and(|last| last != tick) && {
+            let now = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it isn't negative");
+            now - *self.thread_time_at_first_tick.get_or_insert(now) > limit
+        }
     }
 }

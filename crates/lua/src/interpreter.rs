@@ -7,17 +7,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use mlua::chunk::ChunkMode;
-use mlua::{
-    Error, Function, HookTriggers, Lua, LuaOptions, LuaString, MultiValue, Result, StdLib, Table, Value,
-    VmState,
-};
+use mlua::{Function, HookTriggers, Lua, LuaOptions, MultiValue, Result, StdLib, Table, Value, VmState};
 use rustc_hash::FxHashMap;
 
-use crate::errors::{self, SCRIPT};
+use crate::compiler::{Compiler, compile_error};
+use crate::errors;
 use crate::library::{self, Environment, redis};
 use crate::state::{MEMORY_BYTES, State};
-use crate::{Budget, Halt, Host, Reply, Script, source};
+use crate::{Budget, Halt, Host, Reply, Script};
 
 /// The budget is checked after so many instructions. One may take a tenth of a second, so they are few.
 const STRIDE: u32 = 4;
@@ -60,8 +57,7 @@ struct Interpreter {
     xpcall: Function,
     /// The handler of errors that a script doesn't catch.
     note_line: Function,
-    /// Lua's parser may lose a chunk's name to the collector unless something else holds it (CVE-2025-49844).
-    chunk_name: LuaString,
+    compiler: Compiler,
     /// A `Function` would take one of the 8,000 places that `mlua` has for a call's values.
     functions: Table,
     /// Their places, by their source, since a guest could name any hash.
@@ -87,10 +83,10 @@ impl Interpreter {
                 .unwrap_or_else(|error| Value::Error(for_handler.stop(errors::halt_for(&error)).into())))
         })?;
         Ok(Self {
+            compiler: Compiler::new(&lua, environment.seen.clone())?,
             environment,
             xpcall: lua.globals().raw_get("xpcall")?,
             note_line,
-            chunk_name: lua.create_string(format!("@{SCRIPT}"))?,
             functions: lua.create_table()?,
             compiled: FxHashMap::default(),
             compiled_bytes: 0,
@@ -103,9 +99,7 @@ impl Interpreter {
         if let Some(place) = self.compiled.get(source) {
             return self.functions.raw_get(*place).map_err(compile_error);
         }
-        let chunk = self.lua.load(source::code(source)?).set_name(self.chunk_name.to_string_lossy());
-        let chunk = chunk.set_mode(ChunkMode::Text).set_environment(self.environment.seen.clone());
-        let function = chunk.into_function().map_err(compile_error)?;
+        let function = self.compiler.compile(&self.lua, &self.state, source)?;
         if self.compiled.len() == COMPILED_SCRIPTS || self.compiled_bytes > COMPILED_SOURCE_BYTES {
             (self.compiled, self.compiled_bytes) = Default::default();
             self.functions.clear().map_err(compile_error)?;
@@ -146,9 +140,12 @@ impl Interpreter {
     }
 
     fn list(&self, words: &[Bytes]) -> Result<Table> {
-        self.state.charge(words.len())?;
         let list = self.lua.create_table_with_capacity(words.len(), 0)?;
-        (1..).zip(words).try_for_each(|(place, word)| list.raw_set(place, self.lua.create_string(word)?))?;
+        for (place, word) in (1..).zip(words) {
+            // One may take long, since Lua compares it with all that it hashes alike.
+            self.state.charge(1)?;
+            list.raw_set(place, self.lua.create_string(word)?)?;
+        }
         Ok(list)
     }
 
@@ -163,9 +160,4 @@ impl Interpreter {
         ["KEYS", "ARGV"].into_iter().try_for_each(|name| self.environment.globals.raw_set(name, false))?;
         self.lua.gc_collect()
     }
-}
-
-fn compile_error(error: Error) -> String {
-    let why = if let Error::SyntaxError { message, .. } = error { message } else { error.to_string() };
-    format!("ERR Error compiling script (new function): {why}")
 }

@@ -6,6 +6,7 @@
 
 mod budget;
 mod call;
+mod compiler;
 mod errors;
 mod interpreter;
 mod library;

@@ -4,7 +4,7 @@ use memchr::memmem;
 use ring::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 
 pub const MAX_SOURCE_BYTES: usize = 256 << 10;
-/// The compiler takes quadratic time over a chain of these, and nothing can interrupt it.
+/// The compiler takes quadratic time over a chain of these, and the same script must compile on any machine.
 const BRANCHES: [&str; 4] = ["and", "or", "elseif", "break"];
 const MOST_BRANCHES: usize = 4000;
 

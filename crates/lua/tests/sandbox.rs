@@ -92,6 +92,30 @@ fn whatever_runs_long_is_halted() {
     assert_eq!(run("return (''):rep(2e9)"), text(""));
 }
 
+/// Lua 5.1 hashes only every second byte of these, and so compares each new one with all before it.
+fn colliding_word(number: usize) -> String {
+    String::from_iter(format!("{number:016}").chars().flat_map(|digit| [digit, 'x']))
+}
+
+#[test]
+fn arguments_that_lua_hashes_alike_are_halted() {
+    let arguments = Vec::from_iter((0..50_000).map(|number| Bytes::from(colliding_word(number))));
+    let script = Script { source: b"return #ARGV", keys: &[], arguments: &arguments, seed: 7 };
+    assert_eq!(ebb_lua::run(&script, &mut Commands::default(), &mut Budget::default()), Err(Halt::Time));
+}
+
+#[test]
+fn the_compiler_is_halted_among_strings_that_lua_hashes_alike() {
+    // Each script's strings stay, so the last would take seconds.
+    let source = |round: usize| {
+        let words = (0..7400).map(|number| format!("'{}',", colliding_word(7400 * round + number)));
+        format!("return #{{{}}}", String::from_iter(words))
+    };
+    let error = (0..9).find_map(|round| ebb_lua::check(source(round).as_bytes()));
+    assert_eq!(error.as_deref(), Some("ERR script took too long to compile"));
+    assert_eq!(run("return 'next'"), text("next"));
+}
+
 #[test]
 fn whatever_takes_much_memory_is_halted() {
     // On a slow machine, the time may end first.
