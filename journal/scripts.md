@@ -68,6 +68,28 @@ script runs long enough to notice.
 A pipeline of endless scripts needed nothing new, since a member's [turns](loop-never-waits.md) end by the clock. A script's
 steps also count as bytes read, which bounds the burst of requests that waited for a new primary.
 
+### Strings that collide
+
+The table above missed the work that comes before the first instruction. Lua 5.1 keeps each string once, and hashes only every
+second byte of one that has 32, and fewer of a longer one. A new string is compared with all that hash alike. Reading the loops
+that make strings found two with no check of the time. No fuzzer would have, since its inputs are small.
+
+| Request, on real processes at a load average of 250 | Before | Now |
+|---|---|---|
+| 20,000 such arguments | The member was taken for dead | Halted after 100 ms |
+| 60,000 | It was still silent after 30 s | The same |
+| A script with 7,400 such strings | 0.25 s of processor time | The same |
+| The eighth of those, since compiled scripts keep their strings | 3.2 s | The second or third is halted after 300 ms, and the state is thrown away |
+
+| Option for the compiler | Verdict |
+|---|---|
+| Hash every byte, as Valkey does | It needs a fork of Lua's source, and a hash with no key still has collisions for whoever seeks them |
+| Throw the state away after a slow compilation | Many quick ones can fill it first |
+| A smaller limit on the source | It would refuse stock scripts |
+| **Give `load` the source in pieces of 256 bytes, and read the time between them** | It bounds whatever makes the compiler slow. `load` takes bytecode too, so that is refused first |
+
+Compiling has a limit of its own, since the 4,000 `or`s that are allowed must not come near it on a slow machine.
+
 ## Cold reads
 
 A read that needs the disk drops the run. If `pcall` could catch that, a slow disk would commit the script's other branch.
@@ -106,7 +128,7 @@ all gateways, and again to those that take clients over. Nothing waits for that.
   The other two were the text of `error(cjson.null)`, and `struct.pack` of a number past 2^64. The grammar leaves out two
   more that remain: the order of a map that a command gave to a script, and `no value` for `nil` in one message.
   Of a million scripts, 2 then differed, at seeds 1874 and 4369. Both give `gsub` a table and the malformed pattern `()($`,
-  which Ebb refuses and Valkey lets pass. That isn't mended.
+  which Ebb refused and Valkey lets pass: Lua looks only at the first capture there, and Ebb made them all.
 - **Valkey's `scripting.tcl`** passes 91 of 127. `regressions/measures/valkey_suite.py` has the reasons for the rest.
 - **The fuzzer** ran about 480,000 inputs in 24 minutes, which is few. It had AddressSanitizer on the C too, through
   `RUSTC_BOOTSTRAP=1` and `CFLAGS=-fsanitize=address`, but coverage only of the Rust. It found one trace of an earlier

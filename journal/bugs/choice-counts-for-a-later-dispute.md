@@ -19,7 +19,7 @@ The leader ends a choice once a comparison settles the shard by itself, or the m
 
 Ending a choice at any clean comparison was rejected too. Copies of the chosen replica always agree with it, and the leavers' old rows would then have reopened the dispute.
 
-**Cost.** A choice that the shard hasn't taken when the next round ends must be repeated. One that was made before the finalize keeps its old meaning until its member has left.
+**Cost.** A choice that the shard hasn't taken when the next round ends must be repeated, so [no round begins meanwhile](comparison-voids-a-choice.md). One that was made before the finalize keeps its old meaning until its member has left.
 
 **What the tests found.** With the choice a moment after the exclusion, as it is in the product, a learner had begun to copy a damaged replica that was then chosen against. Its rows counted as beyond doubt,
 so it was never given the chosen ones, and the shard stayed at two copies with no blockage. A learner now shares the fate of the rows that it took.
