@@ -9,6 +9,7 @@ use itertools::Itertools;
 use tokio::time::sleep;
 
 use super::command::Ebb;
+use super::crowd::LocalGateway;
 use super::messages::{Reply, Request, Results};
 use super::workers::Workers;
 
@@ -28,11 +29,18 @@ pub fn share_of_load(writes: u64, clients: u32) -> Workload {
 }
 
 /// Each client writes keys of its own for each of these. `bulk` is then left alone until it is read back.
-pub async fn write_data(ebb: &Ebb, workers: &mut Workers, bulk: &[Workload], load: &Workload) -> Result<()> {
+pub async fn write_data(
+    ebb: &Ebb,
+    workers: &mut Workers,
+    gateway: Option<LocalGateway>,
+    bulk: &[Workload],
+    load: &Workload,
+) -> Result<()> {
     note("Writing the data");
     let url = ebb.endpoint().await?;
     let share = |seed| Request::Preload {
         url: url.clone(),
+        gateway: gateway.clone(),
         bulk: bulk.into(),
         load: Workload { seed, ..load.clone() }.into(),
     };

@@ -9,7 +9,7 @@ use ebb_check::{Bench, Dialler, Workload};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-use super::command::NAME;
+use super::command::{Ebb, NAME};
 
 #[derive(Serialize, Deserialize)]
 pub struct Crowd {
@@ -37,6 +37,21 @@ pub struct RunningGateway {
 }
 
 impl LocalGateway {
+    /// With a new token.
+    pub async fn of(ebb: &Ebb) -> Result<LocalGateway> {
+        let home = ebb.home.clone().or_else(|| std::env::var_os("EBB_HOME").map(Into::into));
+        let file = home.context("--local needs the route's home, or EBB_HOME")?.join("orchestrator/address");
+        let address =
+            std::fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))?;
+        let name = format!("{NAME}-{:08x}", rand::random::<u32>());
+        let line = format!("token create {name} --role gateway --cluster {NAME} --user default");
+        Ok(LocalGateway {
+            program: ebb.program.clone(),
+            orchestrator: format!("https://{}", address.trim()),
+            token: ebb.run(&line).await?,
+        })
+    }
+
     pub fn start(&self) -> Result<RunningGateway> {
         let (home, address) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?.local_addr()?);
         let token_file = home.path().join("gateway.token");

@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use ebb_check::{Distribution, Report, Workload};
 use serde::{Deserialize, Serialize};
 
-use super::crowd::Crowd;
+use super::crowd::{Crowd, LocalGateway};
 use super::reading::Reading;
 
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 pub struct Greeting {
@@ -19,7 +19,7 @@ pub struct Greeting {
 /// One line of JSON each. All but `Start` and `Phase` get a reply.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    Preload { url: String, bulk: Vec<Workload>, load: Box<Workload> },
+    Preload { url: String, gateway: Option<LocalGateway>, bulk: Vec<Workload>, load: Box<Workload> },
     Connect(Box<Crowd>),
     Gauge,
     Start(String),

@@ -27,6 +27,7 @@ use ebb_api::Size;
 use serde_json::json;
 
 use self::command::{Ebb, NAME};
+use self::crowd::LocalGateway;
 pub use self::options::Options;
 use self::resize::{Resize, Shrink};
 use self::workers::Workers;
@@ -38,7 +39,8 @@ pub async fn run(executable: &Path, options: &Options) -> Result<Vec<Figure>> {
     ebb.create(&format!("members: {}, {}", options.members, options.spec)).await?;
 
     let [bulk, load] = options.workloads();
-    let ((), load_seconds) = timed(clients::write_data(&ebb, &mut workers, &[bulk], &load)).await?;
+    let gateway = if options.local { Some(LocalGateway::of(&ebb).await?) } else { None };
+    let ((), load_seconds) = timed(clients::write_data(&ebb, &mut workers, gateway, &[bulk], &load)).await?;
     clients::start(&mut workers, options.before.0).await?;
 
     let (retired, limit) = (ebb.status().await?.leaders_host()?, options.timeout.0);
@@ -59,7 +61,10 @@ pub async fn run(executable: &Path, options: &Options) -> Result<Vec<Figure>> {
     let results = clients::finish(&mut workers).await?;
     let windows = figures::windows(&results);
     if let Some(file) = &options.record {
-        let record = json!({"shrink": shrink, "growth": growth, "repair": repair, "windows": windows});
+        let clients = Vec::from_iter(results.chunks(1).map(figures::windows));
+        let record = json!({
+            "shrink": shrink, "growth": growth, "repair": repair, "windows": windows, "clients": clients,
+        });
         ebb.record(file, record).await?;
     }
     clients::check(&results)?;

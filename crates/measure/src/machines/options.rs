@@ -35,6 +35,12 @@ pub struct Options {
     /// Connections to each node of a map, over all workers, used in turn. 0 dials only as many as the rate needs, one at a time
     #[arg(long, default_value_t = 300, value_name = "N")]
     connections: u32,
+    /// Give each worker a pool of up to this many instead, in which each carries one request at a time
+    #[arg(long, value_name = "N", conflicts_with = "connections", value_parser = clap::value_parser!(u32).range(2..=10_000))]
+    pool: Option<u32>,
+    /// Send all requests through an `ebb gateway` on each worker's machine. It needs EBB_HOME, and the program at the same path there
+    #[arg(long)]
+    pub(super) local: bool,
     /// How long latency is measured before the shrink
     #[arg(long, default_value = "15s", value_name = "TIME")]
     pub(super) before: Period,
@@ -66,8 +72,10 @@ impl Options {
     pub(super) fn workloads(&self) -> [Workload; 2] {
         let share = |Size(each)| each * u64::from(self.members) / 3 / u64::from(self.clients);
         let bulk = Workload { value_bytes: BULK_VALUE_BYTES, threads: Some(2), ..Workload::default() };
+        let in_turn = (self.connections > 0).then(|| self.connections.div_ceil(self.clients));
         let load = Workload {
-            connections: (self.connections > 0).then(|| self.connections.div_ceil(self.clients) as usize),
+            connections: self.pool.or(in_turn).map(|count| count as usize),
+            is_pooled: self.pool.is_some(),
             ..clients::share_of_load(self.rate, self.clients)
         };
         [bulk.with_data(share(self.data)), load.with_data(share(self.hot_data))]

@@ -8,9 +8,9 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use ebb::output::note;
-use ebb_check::Bench;
+use ebb_check::{Bench, Dialler};
 
-use super::crowd::RunningGateway;
+use super::crowd::{LocalGateway, RunningGateway};
 use super::messages::{Greeting, Reply, Request, Results, VERSION};
 use super::plain_copy::{self, Source};
 use super::reading::Reading;
@@ -77,9 +77,14 @@ fn serve(options: &Options, mut stream: &TcpStream) -> Result<()> {
 impl Run<'_> {
     fn obey(&mut self, request: Request) -> Result<Option<Reply>> {
         Ok(match request {
-            Request::Preload { url, bulk, load } => {
+            Request::Preload { url, gateway, bulk, load } => {
+                self.gateway = gateway.as_ref().map(LocalGateway::start).transpose()?;
+                let mut dialler = Dialler::plain(&url)?;
+                if let Some(gateway) = &self.gateway {
+                    dialler.endpoint.address = gateway.address;
+                }
                 let preloaded = |workload| {
-                    let bench = Bench::connect(&url, workload)?;
+                    let bench = Bench::connect_with(dialler.clone(), workload)?;
                     bench.preload().map(|()| bench)
                 };
                 self.bulk = bulk.into_iter().map(preloaded).collect::<Result<_>>()?;

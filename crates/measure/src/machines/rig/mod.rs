@@ -69,7 +69,7 @@ impl Rig<'_> {
         let Rig { ebb, hardware, shape, options } = self;
         let (mut workers, ()) = tokio::try_join!(self.start_workers(), self.create_cluster())?;
         let (bulk, load) = data::workloads(shape, &ebb.shards().await?, options.clients);
-        let ((), load_seconds) = timed(clients::write_data(ebb, &mut workers, &bulk, &load)).await?;
+        let ((), load_seconds) = timed(clients::write_data(ebb, &mut workers, None, &bulk, &load)).await?;
         self.settle().await?;
         volumes::uncache(&ebb.volumes().await?)?;
 

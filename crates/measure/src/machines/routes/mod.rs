@@ -7,7 +7,7 @@ mod options;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use ebb::output::note;
 use ebb_check::{Pace, Workload};
 use itertools::iproduct;
@@ -56,7 +56,8 @@ pub(super) async fn alternate(
     let mut ways =
         Vec::from_iter(routes.iter().map(|it| Way { name: it.name.clone(), ebb: it.ebb(), gateway: None }));
     if let Some(route) = routes.last().filter(|_| options.local) {
-        let (name, gateway) = (format!("{} locally", route.name), Some(local_gateway(route).await?));
+        let (name, gateway) =
+            (format!("{} locally", route.name), Some(LocalGateway::of(&route.ebb()).await?));
         ways.push(Way { name, ebb: route.ebb(), gateway });
     }
     let mut figures = Vec::new();
@@ -84,20 +85,6 @@ pub(super) async fn alternate(
         route.ebb().run(&format!("delete cluster {NAME} --destroy-data {NAME}")).await?;
     }
     Ok(figures)
-}
-
-async fn local_gateway(route: &Route) -> Result<LocalGateway> {
-    let home = route.home.clone().or_else(|| std::env::var_os("EBB_HOME").map(Into::into));
-    let file = home.context("--local needs the route's home, or EBB_HOME")?.join("orchestrator/address");
-    let address =
-        std::fs::read_to_string(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    let name = format!("{NAME}-{:08x}", rand::random::<u32>());
-    let line = format!("token create {name} --role gateway --cluster {NAME} --user default");
-    Ok(LocalGateway {
-        program: route.program.clone(),
-        orchestrator: format!("https://{}", address.trim()),
-        token: route.ebb().run(&line).await?,
-    })
 }
 
 impl Options {
