@@ -12,8 +12,10 @@ moved addresses were still at their old gateways 40 s later. Both runs had more 
 moves comes about then, and asks for another. Between the end of a hand-over and its being counted as ended, the gateway waits for its event
 loops. A request made in that gap was merged with the hand-over that had just ended, and nothing repeated it.
 
+CI kept no logs, so we only infer that its failure was this race. Its share fits half of the moves being dropped.
+
 **Fix.** Each request raises the count. Those made before a hand-over begins still share it.
 
 **Cost.** None that we know of.
 
-**Test.** That script, which now also requires every address to arrive. The simulator couldn't see it, since the merging was in the driver.
+**Test.** That script, which now also requires every address to arrive. It passed 40 runs of 40. The simulator couldn't see it, since the merging was in the driver.
