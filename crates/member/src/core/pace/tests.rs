@@ -180,3 +180,16 @@ fn a_fixed_rate_is_not_reduced() {
     machine.drain(0, Some(1 << 20));
     assert!(machine.run(|_| Some(500)).share > 0.99 && machine.allowance.disk.writes.is_none());
 }
+
+#[test]
+#[ignore = "an open bug: docs/known-issues.md"]
+fn it_yields_when_a_tenth_of_the_requests_take_half_a_second() {
+    let mut machine = Machine::calm_at(60, f64::MAX);
+    let took = Duration::from_millis(500);
+    for _ in 0..40 {
+        let slow = Answered::new(11, 11 * took.as_micros() as u64, 11 * Answered::square_of(took));
+        machine.answered.add_between(Answered::default(), slow);
+        machine.beat(Some(20), BulkUse::NONE);
+    }
+    assert_eq!(machine.pace.share(), LEAST_PACE);
+}
