@@ -77,8 +77,8 @@ that make strings found two with no check of the time. No fuzzer would have, sin
 | Request, on real processes at a load average of 250 | Before | Now |
 |---|---|---|
 | 20,000 such arguments | The member was taken for dead | Halted after 100 ms |
-| 60,000 | It was still silent after 30 s | The same |
-| A script with 7,400 such strings | 0.25 s of processor time | The same |
+| 60,000 | It was still silent after 30 s | Halted after 100 ms |
+| A script with 7,400 such strings | 0.25 s of processor time | No change |
 | The eighth of those, since compiled scripts keep their strings | 3.2 s | The second or third is halted after 300 ms, and the state is thrown away |
 
 | Option for the compiler | Verdict |
@@ -129,11 +129,15 @@ all gateways, and again to those that take clients over. Nothing waits for that.
   more that remain: the order of a map that a command gave to a script, and `no value` for `nil` in one message.
   Of a million scripts, 2 then differed, at seeds 1874 and 4369. Both give `gsub` a table and the malformed pattern `()($`,
   which Ebb refused and Valkey lets pass: Lua looks only at the first capture there, and Ebb made them all.
-- **Valkey's `scripting.tcl`** passes 91 of 127. `regressions/measures/valkey_suite.py` has the reasons for the rest.
+  The million now give Valkey's replies.
+- **Valkey's `scripting.tcl`** passes 91 of 126. `regressions/measures/valkey_suite.py` has the reasons for the rest.
 - **The fuzzer** ran about 480,000 inputs in 24 minutes, which is few. It had AddressSanitizer on the C too, through
   `RUSTC_BOOTSTRAP=1` and `CFLAGS=-fsanitize=address`, but coverage only of the Rust. It found one trace of an earlier
   script: a collection cleared `KEYS`, which changed the order of `pairs(_G)`. The last 125,000 inputs found nothing.
   Its reports of leaks in `mlua`'s `clone_shared` are false, since a pointer to an empty `Rc` lies past its allocation.
+  Through `fuzz/run`, with coverage of the C too and Valkey's test scripts among the seeds, three processes then ran 178,000 inputs
+  in 15 minutes, and 367,000 in 13 once the compiler could be halted. They found nothing, and no input took a second. The machine
+  was crowded, and the coverage was still growing.
 - **Reading the code** found another trace. Each compiled script held one of `mlua`'s 8,000 references, so a call's most
   arguments depended on the scripts before it.
 
