@@ -41,6 +41,11 @@ def destructions(record: Record) -> dict[str, float]:
     }
 
 
+def is_destroyed(record: Record, member: str, at: float) -> bool:
+    entries = [e for e in final_ledger(record) if e["member"] == member]
+    return [e["stage"] for e in entries if time_of(e) <= at][-1:] == ["destroyed"]
+
+
 def leaving_throughout(record: Record, start: float, end: float) -> set[str]:
     ledger = final_ledger(record)
     stages = {e["member"]: e["stage"] for e in ledger if time_of(e) <= start}
@@ -148,7 +153,7 @@ def volumes_go_by_ledger(record: Record) -> Cases:
         ]:
             del listed[member]
             yield unless(
-                destroyed.get(member, float("inf")) <= view["end"] + SLACK,
+                is_destroyed(record, member, view["end"] + SLACK),
                 f"the volume of {member} was unlisted at {view['end']}, before any `destroyed` record",
             )
         listed = dict.fromkeys(names, float(view["end"])) | listed
@@ -168,12 +173,21 @@ def ledger_is_append_only(record: Record) -> Cases:
 
 
 def stages_in_order(record: Record) -> Cases:
+    """Only `ebb recover` calls back a destroyed member, whose folder a fault has kept."""
     stories: dict[str, str] = defaultdict(str)
+    recoveries = [c for c in record.of("command") if c["line"].startswith("recover")]
     for entry in final_ledger(record):
-        stories[entry["member"]] += LETTERS[entry["stage"]]
+        letter = LETTERS[entry["stage"]]
+        is_recall = (
+            letter == "c"
+            and stories[entry["member"]].endswith("x")
+            and any(c["start"] < time_of(entry) < c["end"] for c in recoveries)
+        )
+        stories[entry["member"]] += "r" if is_recall else letter
     for member, story in stories.items():
         yield unless(
-            re.fullmatch("(m(ed?)?c)*(medvx)?", story), f"{member} went through {story}"
+            re.fullmatch("(m(ed?)?c|medvxr)*(medvx)?", story),
+            f"{member} went through {story}",
         )
 
 

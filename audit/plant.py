@@ -275,6 +275,18 @@ def a_stage_is_skipped(record: Record) -> None:
     ledger.remove(next(entry for entry in ledger if entry["stage"] == "verified"))
 
 
+@breaks("stages")
+def a_destroyed_member_is_called_back_with_no_recovery(record: Record) -> None:
+    ledger = final_ledger(record)
+    gone = next(entry for entry in ledger if entry["stage"] == "destroyed")
+    ledger.append(gone | {"stage": "cancelled"})
+
+
+@breaks("volumes")
+def a_volume_is_unlisted_before_its_record(record: Record) -> None:
+    next(v for v in reversed(record.views("get volumes")) if v["out"])["out"].pop()
+
+
 @breaks("identity")
 def a_name_is_used_twice(record: Record) -> None:
     record.views("get volumes")[-1]["out"][0]["member"] = min(destructions(record))

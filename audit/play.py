@@ -1,5 +1,6 @@
 """Plays and judges one story. `run.py` starts this in a process of its own: FOLDER STORY SEED SECONDS."""
 
+import gc
 import json
 import shutil
 import sys
@@ -67,6 +68,8 @@ def play(folder: Path, story: str, seed: int, seconds: float) -> None:
         home.run("down")
         home.signal(home.processes(), SIGKILL)
         record.save(folder / f"{story}.jsonl")
+    # Collecting among a million events would slow the judge.
+    gc.freeze()
     verdict = judge(record)
     (folder / f"{story}.verdict").write_text(json.dumps(verdict))
     if not verdict["aborted"] and not any(verdict["broken"].values()):
