@@ -121,13 +121,6 @@ def pop_twice(history):
     return edit("pop", lambda it: is_ok(it) and it.reply != first, reply=first)(history)
 
 
-def close_at_local(history):
-    """As the upgrade of a local gateway begins."""
-    window = history.windows("upgrade local gateway")[0]
-    times = {"opened": window.start, "start": window.start, "end": window.start + 1e-4}
-    return edit("append", lambda it: it.port in PORTS, **times, has_tls=True, outcome="unanswered")(history)
-
-
 def go_on_early(promise):
     return edit("wait", lambda it: it.promise == promise, went_on=lambda it: it.until - 1)
 
@@ -174,7 +167,7 @@ PLANTS = {
     "raised-errors": among(lambda it: getattr(it, "way", None) == "raises", lose_write),
     "pops": pop_twice,
     "field-deadlines": among(of_family("brief-field"), expire_early),
-    "local-stays-open": close_at_local,
+    "local-stays-open": edit("append", lambda it: it.port in PORTS, opened=0, start=0, end=1, outcome="unanswered"),
     "local-stops": move_into("stop local gateway", outcome="unanswered", way="plain"),
     "token-ends": move_into("token ended"),
     "hold": go_on_early("hold"),
@@ -187,9 +180,12 @@ for name, test in FEATURES.items():
     PLANTS[f"{name}-once"] = among(test, functools.partial(double_write, among="resent"))
 PLANTS |= {name: edit("observation", lambda it, name=name: it.promise == name, got="planted") for name in OBSERVED}
 
-# With PRETEND=1 these commands aren't run, though they seem to succeed. Each must break the promises beside it.
+# With PRETEND=1 these commands aren't run, though they seem to succeed, and these flags are left out.
+# Each must break the promises beside it.
 PRETENDED = {
-    "user remove": ["users", "requests-stand"],
+    "user remove db gone": ["users"],
+    "user remove db u": ["requests-stand"],
+    "user remove db dropped": ["whole-restore"],
     "token revoke": ["tokens", "audit-log", "token-ends", "gateway-tokens"],
     '"required"': ["tls"],
     "wait --hosts": ["retire"],
@@ -198,4 +194,6 @@ PRETENDED = {
     "chaos freeze": ["three-zones"],
     "e=0": ["refused-whole"],
     "compare db": ["compare"],
+    "--hold": ["hold"],
+    "--window": ["window"],
 }

@@ -43,6 +43,8 @@ class Stage:
 
     def run(self, *words, **options):
         """Runs `ebb`. A pretended command only seems to succeed, which the checks must notice."""
+        for flag in {*self.pretended} & {*words}:
+            words = words[: words.index(flag)] + words[words.index(flag) + 2 :]
         line, start = " ".join(map(str, words)), now()
         if any(it in line + (options.get("stdin") or "") for it in self.pretended):
             return subprocess.CompletedProcess(words, 0, "", "")
