@@ -144,7 +144,7 @@ about 150, the time from the last byte to the end fell from 1.3 s to 0.4 and 0.5
 
 ## What is left
 
-- On [90 real machines](machines-benchmark.md), the pace stayed at 96 to 98% while clients' p99 was 1.6 to 2.9 s. Members don't see a wait that is outside them.
+- On [90 real machines](machines-benchmark.md), the pace stayed at 96 to 98% while clients' p99 was 1.6 to 2.9 s. [A gateway's figure doesn't help](pace-and-gateways.md). The estimate of the tail misses long waits.
 - **A large shard over several streams** isn't built. One stream took 26.4 s where its link needs 25.0, and 13.2 where its disk needs 12.0, so more could gain 5 to 9% at most here. At real size a receiver has 46 such shards,
   and several at once. It would matter where one connection has a lower cap than the link.
 - Measure the rig with stock socket limits and a round trip of 2 ms.

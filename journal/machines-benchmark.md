@@ -197,3 +197,8 @@ The plain copy ran with no clients, minutes later, and the second column's was p
 - **Estimates were far too long.** The dry run said 100 s, and the time left was wrong by 93% in the median. On 30 hosts both were close. The cause wasn't traced.
 
 So the bottleneck is the gateways' hosts, both for latency and for the drain's tail. The next steps are to steer their copies and their addresses by their round trips, and to run the job through local gateways, which leave no such host. That run wasn't made.
+
+## 0.6.0, by both routes
+
+**The question.** The last run left two things open. Does the released build converge on 90 machines with nothing lost, and how much do its runs differ? And do clients keep their p99 through local gateways with a pool, where no storage host has
+a gateway's packets and no reply waits behind another? [Thirty hosts](pace-and-gateways.md) never showed the seconds of p99 that 90 did, so this needs the job's own size: 90 hosts, 18 load machines and a control machine, for one sitting.
