@@ -30,6 +30,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Comparing and reading back beside the copies](comparing-beside-copies.md)
 - [Reading back beside the drain](reading-back.md)
 - [Pacing by bytes](byte-pace.md)
+- [Should a host's gateway steer its copies?](pace-and-gateways.md)
 - [Warming a copy](hot-keys.md)
 - [How a drain ends, and how long it says that will take](ending-a-drain.md)
 - [How many streams a receiver runs](streams-and-latency.md)
@@ -64,6 +65,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 
 - [Planning by real disks](capacity.md)
 - [Headroom for a lost zone](headroom.md)
+- [Planning, through crashes](planning-through-crashes.md)
 - [Load, `ebb plan` and autoscaling](load.md)
 - [Windows, objectives, holds and undo](limits-and-undo.md)
 
@@ -222,6 +224,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 
 ## The code and the manual
 
-- [Names, and circles of imports](names-and-imports.md)
+- [Names, circles of imports, and the split of the orchestrator](names-and-imports.md)
+- [The field's words, in the code](the-fields-words.md)
 - [Keeping the manual short](short-manual.md)
 - [The manual against the product](manual-and-product.md)
