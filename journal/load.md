@@ -58,4 +58,4 @@ shrink. A lost store is one such gap.
 The least size goes by the last day's peak. By the peak of 35 days, a cluster would keep its size for five weeks after the season. The price is that a weekly peak meets a cluster that must first grow, so `ebb plan` names any
 earlier peak that its size wouldn't carry, and `autoscale.min` is the answer.
 
-A shrink after a whole day has run only on the model's clock, and a growth for load only on the model.
+A shrink after a whole day has run only on the model's clock. A refusal and a growth for load were [seen on real processes](planning-through-crashes.md#an-outage-isnt-low-use).

@@ -27,11 +27,44 @@ The third run was of a copy with more time, and every key was right.
 
 ## What was wrong
 
-- **Just after a restart, a shrink isn't refused for load.** The stored figure is scaled by the latest requests a second, which the outage has lowered. A dry run that had foreseen 10% foresaw 3% two seconds after a kill.
-  `no_restart_lets_one_through` missed it, since its model keeps the rate. Its twin, with a rate of zero, is expected to fail. The warning about the peak doesn't depend on that rate.
+- **Just after a restart, a shrink wasn't refused for load.** The stored figure was scaled by the latest requests a second, which the outage had lowered. A dry run that had foreseen 10% foresaw 3% two seconds after a kill.
+  `no_restart_lets_one_through` missed it, since its model keeps the rate. It is [mended](#an-outage-isnt-low-use).
 - The time left counts no hold. A rollout said "under a second to go" for all 30 s of one.
 - A second after a kill, an undo's plan had 0 B to move, where 9 MiB had to.
 
+## An outage isn't low use
+
+There were three causes, and we had guessed two. A new leader's rate starts near zero, and scaled the stored figure. The meter stores the least of three samples, so one from before the clients were back erased the figure.
+And while no leader answered, the planner had no load at all, which the model showed once its test asked at every step.
+
+Now a fall counts only once the cluster has been seen serving: every shard is writable, this leader has seen most members up for 5 s, and a gateway serves it, in four reviews in a row. Until then the stored figure stands, and can only rise.
+The count is in the orchestrator's memory, and starts at zero, so no format changed. These were reasoned about, and not built:
+
+| Option | Why not |
+|---|---|
+| Only the members' time up, in the planner | Members can be up long before their shards or gateways serve |
+| Only the count of reviews | Every pod can restart between two reviews |
+| Taking no samples until it serves | An overload that makes members flap would never be measured |
+| Holding a new cluster's first load too | A shrink just after loading its data would be refused |
+| Remembering the last rate before the outage | That rate may be from the outage's first second |
+
+Debug builds were then tried on a saturated machine. Six members each had one processor, by `taskset`, under `ebb bench --mix set=1 --value-size 32KiB --clients 64 --pipeline 12`. They and the bench needed a raised priority, since members otherwise
+got under half of a processor. A loop asked for dry runs of a shrink to 3. Each column is one run:
+
+| | Before the change | After it |
+|---|---|---|
+| Before any fault | Refused, at 103% | Refused, at 134% |
+| After `ebb delete pods --all` | 20 of 104 accepted, in 15 s | 0 of 210, in 30 s |
+| After a kill | 6 of 110 accepted, in 15 s | 0 of 217, in 30 s |
+| After the bench ended | | Accepted in 0.6 s |
+| 9 s later, with every pod deleted | | 20 of 20 accepted |
+
+The first run was so near the limit that noise may explain some of its acceptances. In each loop one had no load at all. In the second run the figure stood still for 20 s after each fault.
+With `autoscale`, those six members peaked at 73% and rightly stayed six. Three members grew to four, "limited by load".
+
+Two gaps remain. A load that ends in the few seconds before an outage is still on record, and counts until the cluster has served again: after a kill, nothing else knows that it ended. And gateways that all restart so quickly that no review misses them aren't
+seen as an outage.
+
 ## What wasn't seen
 
-No member got enough of a processor to be overloaded: the load reached 6%, and two further tries got no figure. So a refusal for load and a growth for load have still run only on the model. So has a shrink after a day of low use.
+A shrink after a day of low use has run only on the model.

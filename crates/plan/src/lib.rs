@@ -75,7 +75,7 @@ pub use guards::{check_keeps_scale, follow_autoscale, is_scaled_alike, scaled_aw
 pub use hindsight::Hindsight;
 pub use history::{history_rows, undoing};
 pub use hosts::{HostNeeds, clusters_in_maintenance};
-pub use load::{add_demands, check_load};
+pub use load::{add_demands, check_load, is_serving};
 pub use maintenance::check_maintenance;
 pub use names::name_members;
 pub use pods::{directory, missing_pods};

@@ -13,6 +13,9 @@ use jiff::Timestamp;
 use crate::membership::Membership;
 use crate::world::World;
 
+/// Longer than the time between two of the orchestrator's reviews, so that one of them notices even a quick restart.
+const STEADY_MILLIS: u64 = 5000;
+
 /// `busy` is the share of time at work. `journal/load.md` has the measurements that this curve follows.
 fn share_of_capacity(busy: f64) -> f64 {
     (1.0 - 1.0 / busy.clamp(0.0, 1.0)).exp()
@@ -32,13 +35,22 @@ pub fn add_demands<'a>(report: &'a ProcessorReport, demands: &mut BTreeMap<&'a s
     }
 }
 
-/// The present demand. It was measured some seconds ago, so it is taken to have fallen if the requests have.
+/// Whether the members could have answered their clients lately, and this leader has counted the requests.
+pub fn is_serving(seen: &Observation) -> bool {
+    let steady = seen.members.iter().filter(|it| it.up && it.steady_millis >= STEADY_MILLIS).count();
+    !seen.is_registering()
+        && seen.shards.writable == seen.shards.total
+        && 2 * steady > seen.members.iter().filter(|it| it.up).count()
+}
+
+/// The present demand. It was measured some seconds ago, so it is taken to have fallen if the requests have, unless an
+/// outage may be why.
 pub fn present(world: &World) -> Option<Demand> {
-    let (measured, seen) = (world.snapshot.demands.present?, world.observation?);
-    Some(
-        measured
-            .times((seen.requests_per_second as f64 / measured.requests_per_second.max(1) as f64).min(1.0)),
-    )
+    let (demands, measured) = (&world.snapshot.demands, world.snapshot.demands.present?);
+    let seen = world.observation.filter(|it| is_serving(it) && !demands.is_resuming);
+    let left =
+        |seen: &Observation| seen.requests_per_second as f64 / measured.requests_per_second.max(1) as f64;
+    Some(measured.times(seen.map_or(1.0, left).min(1.0)))
 }
 
 /// The demand over what the average member or the busiest host can carry, whichever is more, once the plan is carried out.

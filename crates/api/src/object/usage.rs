@@ -72,6 +72,8 @@ impl Hour {
 pub struct Demands {
     /// `None` if it is slight, or unknown.
     pub present: Option<Demand>,
+    /// The cluster hasn't been seen to serve for long since an outage, so its clients may not be back yet.
+    pub is_resuming: bool,
     /// The most in the last day that has been recorded.
     pub day: Demand,
     /// The busiest hour on record.
@@ -109,6 +111,7 @@ impl crate::Objects {
             .max_by(|a, b| a.peak.members.total_cmp(&b.peak.members));
         Demands {
             present: self.demands.get(name).copied(),
+            is_resuming: false,
             day: hours.iter().rev().take(25).map(|it| it.peak).fold(Demand::default(), Demand::max),
             peak: busiest.map(|it| (it.at, it.peak)),
             of_others,

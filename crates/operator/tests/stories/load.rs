@@ -96,14 +96,76 @@ fn no_restart_lets_one_through() {
     }
 }
 
+/// Its clients get nothing through, so its members are idle.
+fn fall_silent(model: &mut Model) {
+    (model.busy, model.database.seen.requests_per_second) = (Some(0.01), 0);
+}
+
+#[track_caller]
+fn is_refused_for(model: &mut Model, seconds: u64) {
+    let end = model.now() + Duration::from_secs(seconds);
+    while model.now() < end {
+        assert!(model.refused(scale(10)).contains("couldn't carry the present load"));
+        model.step();
+    }
+}
+
 #[test]
-#[ignore = "expected to fail"]
 fn no_restart_lets_one_through_before_the_requests_are_counted_again() {
-    let mut model = loaded("members: 15", 0.8);
-    model.kill_everything();
-    model.database.seen.requests_per_second = 0;
-    model.converge();
-    model.refused(scale(10));
+    let restarts: [fn(&mut Model); 2] = [Model::kill_everything, |model| drop(model.ask(delete_all_pods()))];
+    for restart in restarts {
+        let mut model = loaded("members: 15", 0.8);
+        restart(&mut model);
+        model.step();
+        fall_silent(&mut model);
+        is_refused_for(&mut model, 12);
+        load(&mut model, 0.8);
+        is_refused_for(&mut model, 30);
+    }
+}
+
+#[test]
+fn an_outage_of_any_length_is_not_low_use_but_silence_after_it_is() {
+    type Act = fn(&mut Model);
+    let outages: [(Act, Act); 2] = [
+        (|model| model.measured.is_reachable = false, |model| model.measured.is_reachable = true),
+        (|model| model.frozen = model.members(), |model| model.frozen.clear()),
+    ];
+    for (begin, end) in outages {
+        let mut model = loaded("members: 15", 0.8);
+        begin(&mut model);
+        model.run_for(4);
+        fall_silent(&mut model);
+        is_refused_for(&mut model, 60);
+        end(&mut model);
+        is_refused_for(&mut model, 12);
+        model.run_for(12);
+        assert!(model.command(scale(10), true).is_ok());
+    }
+}
+
+#[test]
+fn no_restart_brings_back_a_load_that_had_ended() {
+    for is_degraded in [false, true] {
+        let mut model = loaded("members: 15", 0.8);
+        model.frozen.extend(model.members().last().filter(|_| is_degraded));
+        fall_silent(&mut model);
+        model.run_for(4);
+        model.kill_everything();
+        for _ in 0..20 {
+            model.command(scale(10), true).unwrap();
+            model.run_for(1);
+        }
+    }
+}
+
+#[test]
+fn a_new_clusters_first_load_ends_at_once() {
+    let mut model = Model::cluster("members: 15");
+    load(&mut model, 0.8);
+    model.run_until("a load", |model| model.snapshot().demands.present.is_some());
+    fall_silent(&mut model);
+    model.command(scale(10), true).unwrap();
 }
 
 #[test]

@@ -237,7 +237,9 @@ impl Transaction<'_> {
             cluster.requests.limits = asker.terms.limits.or(&cluster.requests.limits);
         }
         let observed = asker.observed.get(cluster.name());
-        (self.objects().snapshot_with(cluster), observed)
+        let mut snapshot = self.objects().snapshot_with(cluster);
+        snapshot.demands.is_resuming = self.core.meters.is_resuming(snapshot.cluster.name());
+        (snapshot, observed)
     }
 
     fn new_cluster(&mut self, name: &str, spec: &ClusterSpec) -> Cluster {

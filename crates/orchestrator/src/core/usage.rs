@@ -30,6 +30,8 @@ pub(super) struct Meters {
 #[derive(Default)]
 struct Meter {
     samples: VecDeque<Demand>,
+    /// How many reviews in a row have seen the cluster serve.
+    served: usize,
     reviewed_at: Option<Time>,
     saved_at: Time,
     /// Since then.
@@ -40,9 +42,18 @@ impl Meters {
     pub fn note(&mut self, host: &str, report: ProcessorReport, now: Time) {
         self.reports.insert(host.into(), (now, report));
     }
+
+    pub fn is_resuming(&self, cluster: &str) -> bool {
+        self.clusters.get(cluster).is_none_or(Meter::is_resuming)
+    }
 }
 
 impl Meter {
+    /// Clients take a while to come back after an outage, and the hosts' reports to show it.
+    fn is_resuming(&self) -> bool {
+        self.served <= SUSTAINED
+    }
+
     /// The least of the latest samples, once there are enough in a row.
     fn sustain(&mut self, sample: Option<Demand>) -> Option<Demand> {
         match sample {
@@ -89,7 +100,7 @@ impl Transaction<'_> {
         demands
     }
 
-    /// While the load can't be measured, the last figure stands. The planner lowers it if the requests fall.
+    /// While the load can't be measured, the last figure stands. Just after an outage, it can only rise.
     pub(super) fn note_usage(
         &mut self,
         name: &str,
@@ -112,8 +123,18 @@ impl Transaction<'_> {
         {
             meter.watched += gap.unwrap_or_default();
         }
-        let sustained =
-            meter.sustain(whole.filter(|_| 2 * covered > members).map(|seen| sample(demand, seen, stored)));
+        meter.served = match measured.is_reachable && seen.is_some_and(ebb_plan::is_serving) {
+            // With no load on record, an outage has nothing to hide.
+            _ if stored == Demand::default() => usize::MAX,
+            true => meter.served.saturating_add(1),
+            false => 0,
+        };
+        let least = if meter.is_resuming() { stored } else { Demand::default() };
+        let latest =
+            whole.filter(|_| 2 * covered > members).map(|seen| sample(demand, seen, stored).max(least));
+        // A load that ends during a repair must not be left on record, for the next outage to bring back.
+        let ended = seen.filter(|it| it.requests_per_second == 0).map(|_| least);
+        let sustained = meter.sustain(latest).or(ended);
         if let Some(sustained) = sustained.filter(|it| differs(stored, *it)) {
             self.change(Change::Demand(
                 name.into(),
