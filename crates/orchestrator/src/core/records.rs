@@ -131,7 +131,13 @@ impl Transaction<'_> {
 
     /// Gives it a new serial, whether or not it has changed.
     pub(super) fn renumber(&mut self, subject: Subject) {
-        let last = self.objects().serial(&subject.key());
+        let mut last = self.objects().serial(&subject.key());
+        // A namesake's term is judged by `graves::is_void`, so its first draft has the term that it was created in.
+        if matches!(&subject, Subject::Cluster(it) if !it.predecessors.is_empty())
+            && !self.objects().records.contains_key(&subject.key())
+        {
+            last.term = self.core.term.number().unwrap_or(0);
+        }
         let serial = match self.core.term.accepted() {
             Some(term) => Serial::new(term, self.version()),
             None if !Guard::DraftsGiveWay.holds() => Serial::new(last.term, u64::MAX),

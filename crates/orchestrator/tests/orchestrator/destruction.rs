@@ -103,3 +103,47 @@ fn a_destruction_waits_for_every_keeper_since_one_may_have_an_old_disk() {
     story.pass(4, &[]);
     assert_fails(destroy(&mut story), ErrorKind::Refused, "deletionProtection");
 }
+
+/// A new `db` is asked for after a restart, when the keepers have been read but have yet to save the new term. Also
+/// returns what the hosts had before the restart.
+fn create_again_as_a_term_begins() -> (Story, Objects) {
+    let mut story = Story::with_cluster();
+    // The destruction's term must have begun with the cluster.
+    let (store, running) = (story.disk.clone(), story.objects().clone());
+    restart_with(&mut story, &store, &ZONES.map(|zone| (zone, &running)));
+    destroy(&mut story).unwrap();
+    let before = story.objects().clone();
+    story.saved.clear();
+    story.restart();
+    silence(&mut story, &ZONES);
+    for zone in ZONES {
+        story.send(Request::Join(join_with(zone, &before))).unwrap();
+    }
+    story.apply("db", ClusterSpec::new(10)).unwrap();
+    (story, before)
+}
+
+#[test]
+fn a_cluster_that_is_created_again_as_a_term_begins_outlives_a_hosts_return() {
+    let (mut story, before) = create_again_as_a_term_begins();
+    let id = story.cluster().id;
+    story.send(Request::Join(join_with("e", &before))).unwrap();
+    silence(&mut story, &[]);
+    assert_eq!(story.objects().clusters.get("db").map(|it| it.id), Some(id));
+}
+
+#[test]
+fn a_cluster_that_is_created_again_as_a_term_begins_outlives_a_store_from_that_moment() {
+    let (mut story, before) = create_again_as_a_term_begins();
+    let (id, old_store) = (story.cluster().id, story.disk.clone());
+    silence(&mut story, &[]);
+    story.take_lease();
+    let first = story.cluster().state.next_member.0;
+    (first..first + 3).for_each(|member| story.add_member(member));
+    let later = story.objects().clone();
+
+    let zones = [("e", &before), ("a", &later), ("b", &later), ("c", &later), ("d", &later)];
+    restart_with(&mut story, &old_store, &zones);
+    assert_eq!(story.objects().clusters.get("db").map(|it| it.id), Some(id));
+    assert_eq!(story.objects().volumes_of("db").count(), 3);
+}

@@ -3,8 +3,12 @@ use rayon::prelude::*;
 #[test]
 fn every_acknowledged_request_stands_whatever_becomes_of_the_store() {
     let run = |seed| ebb_sim::stores::run(seed).map_err(|broken| format!("seed {seed}: {broken}"));
-    let runs: Vec<_> =
-        (0..200).into_par_iter().chain([13307, 57000096]).map(run).collect::<Result<_, _>>().unwrap();
+    let runs: Vec<_> = (0..200)
+        .into_par_iter()
+        .chain([13307, 57000096, 1799570040])
+        .map(run)
+        .collect::<Result<_, _>>()
+        .unwrap();
     assert!(runs.iter().map(|run| run.acknowledged_writes).sum::<u64>() > 1000);
 }
 
