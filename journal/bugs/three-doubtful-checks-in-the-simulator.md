@@ -25,3 +25,9 @@ Stopping that host loses nothing, but the creation waits for it. Neither the rul
 A later sweep of 50,000 seeds failed in one: "for 9 s, status has wrongly said that the database is down". The first guess was a report that lagged. It wasn't. Three of the five coordinators lost power seven times in those 9 s. At each of the seven questions, those three were off or followed no leader, so `status` was right.
 
 The check took the database to be up whenever some member believed that it led. A leader believes so for up to 2 s after its majority has gone, and member 1 was elected again between the questions. The check now asks for a leader that a majority follows. The seed then passes, and a `status` that is made to say "down" always is still caught, in 33 seeds of 40.
+
+## Old entries that a split had judged again (1799570131)
+
+At 4ab60a8b the check said that member 3 "commits entry 6 of shard 2 from epoch 1", in place of a later epoch's. It had committed nothing. It was given up while frozen, and on waking it appended the recovery's abandoned proposal to its old log, and then split. The check began the new shard at entry 0, and so judged the parent's old entries again, now that the log ended in the recovery's era.
+
+A new shard now begins where its parent had been judged to. Each of those entries was judged for both halves when it was committed, so none is left out. The seed then passes: member 3 gets a fresh copy before it leads the shard. `a_given_up_member_that_splits_as_it_wakes_commits_nothing_anew` keeps it. A restart still has a member's whole log judged again, so one at that moment could raise the same false alarm.

@@ -94,6 +94,11 @@ impl Logs {
         let theirs = self.sharding.with_count(store.sharding().count());
         self.split(theirs.count());
         self.watch_survival(member, store, progress.is_empty());
+        // A new shard's log begins as its parent's, which has been judged this far.
+        while !progress.is_empty() && progress.len() < theirs.count() {
+            let parent = theirs.with_count(progress.len()).next_to_split();
+            progress.push(parent.map_or_else(Progress::default, |it| progress[usize::from(it.0)]));
+        }
         progress.resize(theirs.count(), Progress::default());
         for (shard, seen) in (0..).map(ShardId).zip(progress) {
             let sharding = self.sharding;

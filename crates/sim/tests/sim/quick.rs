@@ -153,3 +153,8 @@ fn a_shrink_ends_the_same_after_a_crash_before_or_after_any_effect() {
         assert!(end.voters.contains(&MemberId(2)));
     }
 }
+
+#[test]
+fn a_given_up_member_that_splits_as_it_wakes_commits_nothing_anew() {
+    assert_eq!(ebb_sim::run(1799570131).err(), None);
+}
