@@ -17,7 +17,8 @@ with Lab() as lab:
     for host in hosts:
         lab.disk(host, 512)
     lab.start("--hosts", "a=1,b=1,c=1,d=1,e=1", mib=8, members=5, volumeSize="32MiB")
-    row = lambda: next(line.split() for line in lab.ebb("status").stdout.splitlines() if line.startswith("db "))
+    # The later columns hold rates and latencies, which differ between any two looks.
+    row = lambda: next(line.split()[:3] for line in lab.ebb("status").stdout.splitlines() if line.startswith("db "))
     healthy, misled = row(), []
 
     def gauges():
