@@ -196,9 +196,45 @@ The plain copy ran with no clients, minutes later, and the second column's was p
 - **The deletion costs about 3 s of the drain.** The last member had opened its shards 0.5 s after the command, but the pace began again from 45%.
 - **Estimates were far too long.** The dry run said 100 s, and the time left was wrong by 93% in the median. On 30 hosts both were close. The cause wasn't traced.
 
-So the bottleneck is the gateways' hosts, both for latency and for the drain's tail. The next steps are to steer their copies and their addresses by their round trips, and to run the job through local gateways, which leave no such host. That run wasn't made.
+So the bottleneck is the gateways' hosts, both for latency and for the drain's tail. The next steps were to steer their copies by their latency, and to run the job through local gateways, which leave no such host. Both were tried later: [the first gained nothing](pace-and-gateways.md), and the second is below.
 
 ## 0.6.0, by both routes
 
 **The question.** The last run left two things open. Does the released build converge on 90 machines with nothing lost, and how much do its runs differ? And do clients keep their p99 through local gateways with a pool, where no storage host has
 a gateway's packets and no reply waits behind another? [Thirty hosts](pace-and-gateways.md) never showed the seconds of p99 that 90 did, so this needs the job's own size: 90 hosts, 18 load machines and a control machine, for one sitting.
+
+The build is `4ab60a8b`, with 9 GB a member and 3 GB of free memory on each host. The four runs alternated, beginning with the default route. Each moved 342 GB and deleted every pod. All 51.5 million keys read back right in each, and no request
+failed or had an unknown fate. The default route had 17 connections from each address, used in turn, and the other had `--local --pool 1000`. So the columns differ in both route and client.
+
+| Each route's two runs | The default route | Local gateways and a pool | Target |
+|---|---|---|---|
+| Loading, s | 363, 258 | 238, 204 | |
+| Shrink, s | 42.4, 38.8 | 42.2, 35.0 | |
+| Until 99% of the bytes, s | 36.3, 33.5 | 31.6, 28.4 | |
+| Into each survivor, MB/s | 149, 163 | 150, 181 | |
+| The same, from 10 to 45% of the bytes | 239, 264 | 279, 292 | |
+| The last 1% of the bytes, % of the time | 14, 14 | 25, 19 | 5 |
+| Last byte to the end, s | 1.0, 0.8 | 0.7, 2.2 | 1 |
+| The dry run's estimate, s | 34, 36 | 68, 87 | Within 20% |
+| Write p50; p99 before, ms | 59; 438 and 59; 250 | 13; 86 and 12; 61 | |
+| Write p99 in the worst 5 s, apart from the deletion's, ms | 520, 766 | 146, 1,704 | |
+| That, over the p99 before | 1.2, 3.1 | 1.7, 28 | 1.5 |
+| Longest stall of a slot, s | 2.0, 1.9 | 2.0, 2.8 | 2 |
+| The median pace, % | 99, 98 | 90, 86 | |
+| Cores that the machines' hosts withheld, of 436 | 42, 44 | 47, 38 | |
+
+| Writes in each 5 s, with the deletion's in bold | p50, ms | p99, ms |
+|---|---|---|
+| Default, first | 135 188 186 **279** 142 119 112 58 36 | 430 498 520 **1565** 403 348 434 467 116 |
+| Local, first | 21 30 29 **42** 27 26 17 15 13 | 101 120 123 **1384** 146 109 90 92 79 |
+| Default, second | 159 193 184 **233** 215 170 160 109 | 553 565 618 **1409** 766 643 487 444 |
+| Local, second | 19 27 28 **46** 26 23 13 12 | 115 131 623 **2458** 1704 168 201 183 |
+
+- **Local gateways and a pool take the p50 in mid-drain to a sixth, and the usual p99 to a quarter.** They also reach 99% of the bytes 5 s sooner, which fits the gateways' hosts being the slow receivers.
+- **The 1,704 ms was one address of the 18.** The other 17 had 130 ms at most in that window. One load machine lost 43% of its processors then, and no other over 12%. The record doesn't name an address's machine, so that they are the same is likely but not shown.
+- **The default route's first ratio meets the target only because it began badly.** A member on a slow machine was sidelined from before that shrink until the deletion.
+- **The last sitting's 2.9 s didn't recur,** though the pace hasn't changed and these hosts withheld three times as much. So that figure belonged to its machines. The pace again stayed near 100% under a p99 of 500 ms, as [its estimate of the tail](pace-and-gateways.md#why-not) predicts.
+- **The tail is now the largest loss.** In the first local run, the last 1.3 GB took 9 s. At the rate of mid-drain, the job would take 22 to 27 s.
+- **A plain copy** gave 201 MB/s to its median receiver and 144 to its slowest after the first run, and 286 and 145 after the last. Those shrinks had 1.04 and 1.25 times the slowest's rate, and 0.74 and 0.63 of the median's.
+- **Dry runs are 34 to 36 s, or far too long.** The copies' part of the estimate is the same in every run. The other part is the slowest member's reading back, at the speed that its scrub last saw, so one starved machine can probably double it. That wasn't traced.
+- The default route's first run ended with a warning that clients still used a host with no member. So the usual shrink doesn't always leave every gateway's host in place. A sidelined member had to leave in that run, which may be why.
