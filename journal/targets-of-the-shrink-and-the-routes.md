@@ -17,7 +17,7 @@ A miss is excused only if a roofline shows that the hardware can't meet the targ
 | Writes back within 1 s | 1.6 s, and 1.1 with half the data | [The old processes' exits](course-of-a-restart.md) had a floor, which huge pages lowered | **Not excused.** Replaying logs takes 0.4 s, and nothing was tried there |
 | No more replica sets | 60 become 36 in the main job, and 62 to 81 in small or named shrinks | [One leaver's data](replica-sets.md#where-shards-go) must go to ten members if none is to pass 110% | Met for the main job. The rest is excused only while the least bytes must move |
 
-On separate machines, p99 stayed within 1.5 times in one run of five. [No rate held it there](pace-and-gateways.md#what-would-hold-the-p99), but a shorter queue nearly did, so that isn't excused either.
+On 90 machines, p99 stayed within 1.5 times in one run of five. On 30, [a low rate did not hold it](pace-and-gateways.md#what-would-hold-the-p99), but a shorter queue nearly did, so that isn't excused either.
 
 ## The routes
 
