@@ -21,6 +21,8 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Real machines](real-machines.md)
 - [The benchmark on separate machines](machines-benchmark.md)
 - [Figures of the second release](second-release-figures.md). *Replaced by [The main job on the way to 0.6.0](main-job-figures.md)*
+- [Which missed targets have an excuse](targets-of-the-shrink-and-the-routes.md)
+- [Figures of 0.5.0 that weren't measured again](figures-of-0.5.0.md)
 
 ## Moving data
 
