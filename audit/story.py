@@ -241,7 +241,8 @@ class Story:
         """The volumes are made small and then filled, and pods die while they are full."""
         fullest = max(m["bytes"] for m in self.home.view("status")["members"])
         start, client = now(), self.load.client("ballast", 5)
-        self.changes.apply(volumeSize=f"{(fullest * 5 // 4 >> 20) + 2}MiB")
+        size = f"{(fullest * 5 // 4 >> 20) + 2}MiB"
+        self.changes.apply(volumeSize=size, headroom="none")
         ballast: list[tuple[str, Step]] = []
         refused = 0
         while refused < 50 and now() < start + 20:
@@ -263,7 +264,7 @@ class Story:
             if o["phase"] == "ballast" and o["outcome"] != "refused"
         }
         self.load.each([job for job in ballast if job[0] in taken], "unballast", 20)
-        self.changes.apply(volumeSize=None)
+        self.changes.apply(volumeSize=None, headroom=None)
         self.record.add("cramped", start=start)
 
     def outstay_the_members(self) -> None:
