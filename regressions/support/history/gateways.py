@@ -2,7 +2,6 @@
 
 import contextlib
 import signal
-import socket
 import subprocess
 import time
 
@@ -35,16 +34,14 @@ class LocalGateway:
         self.command += ["--token-file", home / "gateway.token", "--threads", str(1 + port % 2)]
         assert self.start(), f"the gateway at {port} didn't start"
 
-    def listens(self):
-        with contextlib.suppress(OSError), socket.create_connection((LOOPBACK, self.port), 1):
-            return True
-
     def start(self):
-        lab = self.stage.lab
-        with (lab.root / f"{self.name}.log").open("a") as log:
-            self.process = subprocess.Popen(self.command, stderr=log)
+        """Its port opens before it has heard the orchestrator, so only its log says that it has started."""
+        lab, log = self.stage.lab, self.stage.lab.root / f"{self.name}.log"
+        with log.open("a") as output:
+            earlier = output.tell()
+            self.process = subprocess.Popen(self.command, stderr=output)
         lab.children.append(self.process)
-        lab.until(lambda: self.process.poll() is not None or self.listens(), 60)
+        lab.until(lambda: self.process.poll() is not None or b"serving" in log.read_bytes()[earlier:], 60)
         return self.process.poll() is None
 
     def exit_code(self, seconds=60):

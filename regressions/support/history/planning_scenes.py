@@ -112,6 +112,7 @@ def host_pool(stage):
     used = sorted({it["host"] for it in lab.get("volumes").values() if it["cluster"] == "db"})
     stage.observe("host-pools", "the hosts with volumes", used, pool)
     stage.apply()
+    stage.settle()
     stage.run("label", *pool, "pool-")
     stage.follow(stage.run("rebalance", "db", "-o", "json"), stage.size)
 
