@@ -10,14 +10,117 @@ A model that wrote none of the product listed what the manual promises, and wrot
 The sections from [Choices](#choices) on are about the audit, which covers the older promises in more depth.
 
 ```sh
-cargo build
-SEED=21 TIMEOUT=1200 EBB_BIN=$PWD/target/debug/ebb regressions/run generators/promises.py    # the verdicts are in its log
+cargo build && scripts/build-release 200e88c9
+SEED=51 TIMEOUT=1800 EBB_BIN=$PWD/target/debug/ebb regressions/run generators/promises.py    # the verdicts are in its log
 ```
 
-A cluster on 10 hosts goes back and forth between 5 and 10 members, through 21 scenes in a seeded order, under 34 clients at every gateway and the endpoint, with TLS and without.
+A cluster on 10 hosts goes back and forth between 5 and 10 members, through 29 scenes in a seeded order. Its 78 clients use every host's gateway, the endpoint and two local gateways, with TLS and without.
 Its home is an ext4 image, so a power cut drops what wasn't synced, which no kill does. Most writes append a unique item to a key. The last value then shows their order, and the judge needs no search.
 
-### On the final product commit, 5c456df5
+### The last check of 0.6.0
+
+Another model that wrote none of the product listed [this release's promises](#the-promises-that-060-added), and took the play from 44 checks to 72. These are all its whole runs, on debug builds, at load averages
+of 50 to 440 on 32 cores. **None lost a write or gave a wrong answer.** Two small fixes of the orchestrator came between 4ab60a8b and 8271b5b3.
+
+| Build | Seed | Requests | Random faults | Removals | Result |
+|---|---|---|---|---|---|
+| 72305d66 | 41, with the older play | 300,473 | 24 | 33 | All 44 held |
+| 72305d66 | 45 | 1,035,856 | 50 | 58 | 69 held. The scene `headroom` had a bug, which also broke `stages`, and 0.4.0 wasn't built yet |
+| 72305d66 | 48 | 2,141,971 | 51 | 63 | 71 held. `gateway-tokens` broke, by [a race in its scene](#where-the-new-scenes-were-wrong) |
+| 4ab60a8b | 51 | 1,386,551 | 47 | 67 | All 72 held, and each noticed its planted fault |
+| 4ab60a8b | 52, with `CUTS=1` | 1,186,386 | 48 | 51 | All 72 held, but the run failed, since the last step of `host_pool` was refused |
+| 4ab60a8b | 53 | 1,582,185 | 49 | 60 | All 72 held |
+| 4ab60a8b | 54 | 1,481,882 | 43 | 54 | All 72 held |
+
+A run took 14 to 27 minutes. In seeds 51 to 53, `local-saved` judged 360,000 to 800,000 cases at local gateways, and the scripts and the collections had over 290,000 each.
+
+**The audit didn't pass.** Each of its failures was a refusal or a flaw of the audit, and none was a loss or a wrong answer.
+
+| Build | Seed | Requests | Volumes destroyed | Of 60 checks |
+|---|---|---|---|---|
+| 72305d66 | 6401 | 2,606,479 | 272 | 55 held. The other five [had gone stale](#where-the-audit-was-stale), and held on the same records once mended |
+| 4ab60a8b | 6411 | 3,336,517 | 277 | 56 held. `proxy-serves` broke for 5 requests, and `only-a-delay` for one of those. A refusal for headroom broke `exit-codes`, and left `oom` untested |
+| 4ab60a8b | 6412 | 3,552,671 | 273 | 57 held. `proxy-serves` broke for 3 requests, and `exit-codes` and `oom` fared as above |
+| 4ab60a8b | 6411 and 6412, only `main`, with headroom waived | 844,586 and 773,464 | 45 and 37 | `exit-codes` and `oom` held in both. `proxy-serves` broke for 2 requests of 6412 |
+| 8271b5b3 | 6414, only seven stories: those about the store, creation, controllers, rollouts and balance | 309,058 | 37 | All 34 that they reach held |
+
+**A transaction on an old connection can be refused for a lost watch.** That is all ten of those requests. The manual lets that happen only to a connection's first transaction, but a connection asks again whenever the
+set of gateways has changed. Two came while three gateways were frozen in a growth, and [a script](../regressions/outage/growth_makes_old_connections_ask_again.py) shows that case.
+The other eight came just after one machine or one zone was lost, some seconds after a resize. We didn't trace those, and ten tries without watchers didn't repeat them. The audit excuses none of them, so it will often fail until that is fixed.
+
+#### Earlier releases
+
+The tests are under `crates/cli/tests`. The homes are in `upgrade/main.rs`, and the rest in `the_backups_and_exports_of_earlier_releases_load_whole` of `backups.rs`. They leave no gap.
+
+| Release | Home, with a sound, a lost and an old store | Backup | Export | By hand, on 4ab60a8b |
+|---|---|---|---|---|
+| b02935d | `second_release` | It had none | It had none | Not tried, for want of its program |
+| 02cd9fd | `third_release` | It had none | It had none | The home opened whole |
+| 735e710f | `fourth_release` | It had none | It had none | The home opened whole |
+| 200e88c9 | `release_0_4_0`, `rolled_back_to_0_4_0` | Tested | Tested | All three opened whole |
+| 7852ecfe | `founded_by_0_5_0`, `unfinalized_0_5_0`, `finalized_0_5_0` | Tested, finalized and not | The same | All three opened whole |
+
+By hand, the real program ran 10 members under load, and was killed in mid-shrink. The data had values of 1 MiB, an empty one, a binary one and a long key.
+
+#### Trying the last changes
+
+| What | On | Result |
+|---|---|---|
+| The real 0.5.0, with three controllers, a backup and 2,048 shards, was upgraded, rolled back, upgraded again and finalized. It was resized under each release, and every pod was deleted three times | 4ab60a8b, seeds 1 and 2, and 8271b5b3, seed 3 | The play's checks of data found nothing in over 200,000 requests each. No connection closed, and a restore had every key. Seed 1 looked for `log-room` in the wrong folder, and so exited 1 |
+| 0.5.0 met the new file `log-room` | The same | It served, restarted, shrank and compared with that file in every volume |
+| 816 scripts, shifted across the pieces in which the compiler now reads them | 4ab60a8b | All answered as Valkey's do, but for the words in which bytecode is refused |
+| Up to 20,000 ordinary arguments of a script | 4ab60a8b | UUIDs, keys and short JSON ran. 5,000 records of 1 KB that differ only in a number were refused, with no effect, as the manual warns |
+| `ebb compare` just after `ebb replace`: in a calm, in a pause, and with the member dead and every pod deleted | 4ab60a8b | Each ended in 9 s |
+| `generators/hand_overs` with `LOCAL=1` | 4ab60a8b, seed 6413 | None of 117 moves, nor of 54 rounds at a local gateway, doubled or reordered a write. **It failed on time** at a load of 190: [scans took over 20 s](fences.md#why-workers-took-over-20-s). Of the local clients, only valkey-glide had failed writes |
+
+#### The promises that 0.6.0 added
+
+| Promise | The play's checks | Left to tests elsewhere |
+|---|---|---|
+| A script is saved, atomic and linearizable, and runs once: by source or hash, in `MULTI`, under `WATCH` and under `ONCE` | `scripts-saved`, `scripts-linearizable`, `scripts-once`, `bundles` | Replies and libraries: `stock_applications_run_unchanged` |
+| A script that raises an error keeps its writes. One that meets a limit, or writes under `EVAL_RO`, has no effect | `raised-errors`, `refused-requests` | The other limits |
+| A collection has a string's guarantees, also in backups and exports | `collections-saved`, `collections-linearizable`, `collections-once`, `bundles`, `pops`, `restore`, `export`, `import` | Most commands, and `RENAME` and `COPY`: `collections.rs` |
+| A request that would make one too large has no effect | `refused-requests` | A full cluster |
+| A field never expires early, and never returns | `field-deadlines` | |
+| A local gateway keeps the promises about data | `local-saved`, `local-linearizable`, `local-once`, and every older check | Stock clients: `generators/hand_overs` |
+| No fault of the cluster, and no `SIGUSR2`, closes its connections or redirects them | `local-stays-open`, `errors` | A cut link to one member |
+| It answers before it stops, exits 0, and starts without the orchestrator | `local-stops`, `local-gateway` | |
+| Its token opens only its users, and never one who was removed | `gateway-tokens` | Forged requests: `local_gateway/trust.rs` |
+| Members end a token that is revoked or has expired, though its gateway can't hear of that | `token-ends` | After a reboot |
+| A hold keeps the leavers through faults and a power cut, and a cancel keeps them for good | `hold` | That the proof reads again afterwards |
+| No drain ends before its window, and repairs don't wait for that | `window` | `--max-p99`: the operator's `stories/limits.rs` |
+| An undo brings back the spec and the hosts, can be undone, and is refused during a change | `undo` | Rollouts: `stories/undo.rs` |
+| A cluster runs only on the hosts that it selects | `host-pools` | |
+| A shrink without headroom is refused, and the size that Ebb offers can rebuild its worst zone | `headroom` | Shared disks: `stories/headroom.rs`. Load and autoscaling: `stories/load.rs`, `stories/autoscale.rs` |
+| A restore brings the spec and the newest users, and no ended password | `whole-restore` | |
+| A plain `ebb up` leaves an old home alone. A conversion can be interrupted, keeps every write, and finishes the shrink | `conversion`, `converted-history`, with the real 0.4.0 | Lost stores: `upgrade/conversion.rs` |
+| A member that reboots on an old disk loses nothing | `saved-beside-old-disk` | |
+
+Each new check gets a planted fault in every run. We also left out `token revoke`, a `user remove`, `--hold` and `--window` with `PRETEND=1`, on seed 47. That broke `token-ends`, `gateway-tokens`, `whole-restore`, `hold` and `window`.
+`undo`, `host-pools`, `headroom`, `local-gateway` and `conversion` only compare what was seen with what was expected, so their plants show little.
+
+#### Where the new scenes were wrong
+
+| At first | Now |
+|---|---|
+| A local gateway counted as started once its port was open. Seed 48 then killed the orchestrator before the gateway had heard from it, and the gateway exited 1, as it may on a first start | The scene waits until the log says that it serves |
+| `host_pool` asked for a rebalance while its own change was still running, which is refused | It waits first |
+
+#### Where the audit was stale
+
+No second reader has checked these changes. After the first four, the audit caught all 116 planted faults in the records of seed 6401. Three of those plants are new, and one was rewritten for the fence's rule.
+
+| It demanded | The manual says | It demands |
+|---|---|---|
+| A fence ends 4 s after its first call | A pause between two calls counts as 1 s at most | That |
+| A frozen gateway refuses nothing, and closes nothing | After 5 s it refuses each older connection's next pipeline, and closes it | The audit itself froze that gateway for 5 s |
+| `proxy` is never refused for a watch, and others only on the watched slot | Any first transaction may be, for a minute after all holders have died | The audit killed every process in the last minute |
+| `destroyed` is a member's last record | A fault can keep the folder, and the changelog lets `ebb recover` call its member back | That `cancelled` falls within a run of `ebb recover` |
+| A small `volumeSize` is accepted | It needs headroom | The scene that fills the volumes sets `headroom: none` |
+
+The fourth looked like a skipped stage, but was the proof at work. A member failed between the record and the deletion, so the ticket was void, and the agent put the folder back. The recovery then used it.
+
+### An earlier check, on 5c456df5
 
 A second model, which wrote neither the product nor the play, [tightened the checks](#where-the-play-was-wrong) and ran three fresh seeds on a release build, once each. They ran side by side in about 5 minutes, at load averages of 130 to 150 on 32 cores.
 
@@ -27,7 +130,7 @@ A second model, which wrote neither the product nor the play, [tightened the che
 | 22 | 320,278 | 26 | 31 | The same |
 | 23, with `CUTS=1` | 273,365 | 25 | 30 | The same |
 
-**The README's two [wrong answers](../README.md#known-issues) are open at that commit.** Both need a stock client's unawaited or pipelined calls in a hand-over, which neither history here has. So `pipeline-order` and `hand-over` say nothing about them.
+**Two wrong answers were open at that commit.** Both need a stock client's unawaited or pipelined calls in a hand-over, which neither history here has. So `pipeline-order` and `hand-over` say nothing about them.
 
 An older checker, written for 735e710f and not in this repository, then played once: 300 s of overlapping faults amid changes of size, zones, coordinators and config. It recorded 1,639,022 operations and 69 removals.
 It found no lost write, wrong answer or unproved removal, and all 9 rounds converged. But it exited 1, on five of its rules:
