@@ -31,6 +31,7 @@ of 50 to 440 on 32 cores. **None lost a write or gave a wrong answer.** Two smal
 | 4ab60a8b | 52, with `CUTS=1` | 1,186,386 | 48 | 51 | All 72 held, but the run failed, since the last step of `host_pool` was refused |
 | 4ab60a8b | 53 | 1,582,185 | 49 | 60 | All 72 held |
 | 4ab60a8b | 54 | 1,481,882 | 43 | 54 | All 72 held |
+| 8271b5b3 | 55 | 1,165,243 | 44 | 58 | All 72 held |
 
 A run took 14 to 27 minutes. In seeds 51 to 53, `local-saved` judged 360,000 to 800,000 cases at local gateways, and the scripts and the collections had over 290,000 each.
 
