@@ -20,3 +20,18 @@ Nine runs, in three sittings on 32 cores with one disk. Every promise held in ea
 
 During the shrink the baseline didn't keep up with the load: p50 was hundreds of milliseconds to seconds. The spread between
 runs is mostly the host's other tenants, which is why only alternate runs are compared.
+
+## 0.6.0 beside it
+
+The same command, alternated on one machine, with the runs in their order. The baseline's lock file needs an update, so it builds only without `--locked`. It has 1,024 shards, and 0.6.0 has 512.
+
+| | `8271b5b3` | `300997b` |
+|---|---|---|
+| Shrink time, s | 10.2, 11.6, 28.4 | 18.9, 24.3, 20.6 |
+| Deletion until every shard takes writes, s | 1.2, 1.1, 1.7 | 4.2, 5.6, 2.0 |
+| Write p99 before the shrink, ms | 401, 60, 99 | 108, 121, 395 |
+| In its median 5 s | 360, 83, 276 | 3,195, 7,111, 5,538 |
+| In its worst 5 s, apart from the deletion's | 360, 83, 1,036 | 5,014, 9,110, 5,538 |
+| Writes of unknown fate | 0, 0, 0 | 35,074, 32,084, 45,998 |
+
+Every promise held in all six. The new build's third run was the slowest of them, and we didn't find out why. The host withheld 34 processor-seconds from it, and 6 to 18 from the others.

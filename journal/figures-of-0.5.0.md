@@ -80,3 +80,17 @@ A gateway that lacks processors was timed on one machine
 (`regressions/measures/gateways_on_small_machines.py`, one run each). Held to four cores, it carried the whole load with
 a write p99 of at most 147 ms, and no request failed. On two cores it was 7.5 s behind after 20 s. One core carried
 40,000 requests/s, at a p99 of 358 ms. So allow a gateway one free core for every 40,000 requests/s.
+
+## Beside Valkey
+
+Thousands of requests a second, and the processor time of one.
+
+| Three runs | Ebb | Valkey | Ratio | Target |
+|---|---|---|---|---|
+| Writes, 512 clients | 100 (83–106); 136 µs | 58; 76 µs | 1.7 | 2.5 |
+| Writes, 64 clients 64 deep | 478 (440–505); 29 µs | 364; 14 µs | 1.3 | 2 |
+| Reads, 512 clients | 294 (245–320); 67 µs | 377; 12 µs | 0.8 | 1 |
+| Reads, 64 clients 64 deep | 1,733 (1,479–1,817); 9 µs | 3,977; 1.2 µs | 0.4 | 0.6 |
+
+Without a disk, the two ratios for writes reach 2.7 and 2.0. The targets for reads would take
+[all 32 processors or more](batching-by-load.md#beside-valkey).

@@ -109,7 +109,7 @@ Each new check gets a planted fault in every run. We also left out `token revoke
 
 #### Where the audit was stale
 
-No second reader has checked these changes. After the first four, the audit caught all 116 planted faults in the records of seed 6401. Three of those plants are new, and one was rewritten for the fence's rule.
+A second model read these changes, and found each to follow the manual, apart from the fourth, which the runbook has gained since. After the first four, the audit caught all 116 planted faults in the records of seed 6401. Three of those plants are new, and one was rewritten for the fence's rule.
 
 | It demanded | The manual says | It demands |
 |---|---|---|

@@ -32,3 +32,6 @@ Each of a pool's writes is hashed and takes a lock, which wasn't timed. A resend
 - The resend goes to another gateway, as after a death (`gateway_dies --plain`), or arrives before the end of the first connection does.
 - A client stands still for its whole timeout with a prompt reply in its buffer. That looks like a program that writes, sleeps and exits, whose next run would be refused with no fault.
 - Other libraries' writes aren't remembered. A stream has no pipeline's end to forget them at, and Jedis closes every connection by a reset.
+
+The first of those shows in `stalled_link_doubles_a_pipelines_head`. At a load of 160 to 200 it doubled both `INCR`s in two runs of seven. Its proxy frees the old connection and the new one at the same moment, and the old one's end lies behind
+megabytes. Until that end comes, the gateway sees a client that was answered and is sending again, and another client with equal writes. We read that from the code, and took no capture. The manual lists it among what no server can prevent.

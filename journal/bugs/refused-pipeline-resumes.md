@@ -18,3 +18,6 @@ Once a request is given up, the later writes that aren't in doubt are too, and w
 **A second cause.** At a load of over 120, the script once had 50 commands run amid refusals. Its sender may simply have been held up, and we didn't reproduce that run. But reading the rule showed a hole.
 A gateway that had stood still dated the silence from when the bytes arrived. A sender that was blocked by the full socket is silent for just that long, so the refusing ended before its next bytes could come.
 The silence now begins no earlier than the last read that filled its buffer. The test is `a_refused_pipeline_stays_refused_if_its_sender_was_only_blocked_by_the_gateway`.
+
+**Once more, at 4ab60a8b.** At a load of 200, one pipeline of the script had 3 `OK`, 2,565 refusals and 17,432 `OK`. The refusals end after 7 MB, which is about what the sockets hold. That fits a starved sender that didn't wake
+for 750 ms once they had drained, which is the case that is left. We didn't time the sender, so it isn't proved.

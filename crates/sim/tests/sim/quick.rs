@@ -158,3 +158,9 @@ fn a_shrink_ends_the_same_after_a_crash_before_or_after_any_effect() {
 fn a_given_up_member_that_splits_as_it_wakes_commits_nothing_anew() {
     assert_eq!(ebb_sim::run(1799570131).err(), None);
 }
+
+#[test]
+#[ignore = "an open bug: docs/known-issues.md"]
+fn a_drain_ends_after_a_recovery_that_finds_two_members_due_to_rest() {
+    assert_eq!(ebb_sim::run(1799760294).err(), None);
+}
