@@ -49,6 +49,35 @@ A run took 14 to 27 minutes. In seeds 51 to 53, `local-saved` judged 360,000 to 
 set of gateways has changed. Two came while three gateways were frozen in a growth, and [a script](../regressions/outage/growth_makes_old_connections_ask_again.py) shows that case.
 The other eight came just after one machine or one zone was lost, some seconds after a resize. We didn't trace those, and ten tries without watchers didn't repeat them. The audit excuses none of them, so it will often fail until that is fixed.
 
+#### The scenarios and the simulator
+
+These ran side by side, on debug builds and at load averages of 80 to 220. Each script that failed was then run again, mostly with a release build of 8271b5b3 and at a load of about 50. That tells starvation from a fault, and doesn't make the first run a pass.
+
+| What | On | First run |
+|---|---|---|
+| `loss`, `wrong`, `security` and `earlier` | 4ab60a8b | 500 passed, and 6 failed |
+| `outage` and `operator` | 8271b5b3 | 419 passed, and 8 failed. Of 32 that are expected to fail, 5 passed |
+| `generators`, apart from `promises` | 8271b5b3 | 5 passed, and 3 failed |
+
+| Failed | How | The second run |
+|---|---|---|
+| `stalled_link_doubles_a_pipelines_head` | **A library's resend ran twice,** [before the first connection's end had come](missed-replies.md#what-is-left) | One of six failed, at the same load |
+| `refused_pipeline_resumes` | **The end of a refused pipeline ran,** [probably after its sender paused](bugs/refused-pipeline-resumes.md) | Passed |
+| `idle_clients` | [An idle ioredis hangs](bugs/seal-leaves-an-idle-ioredis-connected.md), which it didn't with 0.5.0 | Failed, and is now expected to |
+| `member_port_blocked_keeps_its_shards`, `moving_primaries_stop_cuts` | A late warning, and a slow shrink | Failed, and are now expected to |
+| `refused_writes_are_not_healthy` | It compared a row that has gained rates and latencies | Passed once it compared only the states, which a second model accepted |
+| `recover_outruns_a_former_replica`, `sound_holders_cannot_catch_up_from_a_holed_copy` | Their setups wanted a compaction that hadn't come, and a table that wasn't whole | Passed |
+| `hand_over_between_releases`, `split_pipeline_takes_its_own_ticket`, `upgrades`, `secured_fleet`, `largest_mset_stalls_its_members`, `long_drain_outgrows_the_runbooks_size`, `orchestrator_log_never_rotates` | Refusals, stalls or time limits | Passed |
+| `even_shrink_copies_across_zones`, `lone_leaver_sends_everything` | Not every key was read back in the time allowed | Passed |
+
+`generators/hand_overs` with `LOCAL=1` and seed 43 passed then too, with 130 moves and 60 rounds at a local gateway.
+
+| The simulator | On | Result |
+|---|---|---|
+| 200 seeds of each of its 15 special kinds, from 1799570000 | 4ab60a8b | One [lost a request](bugs/new-namesake-passes-for-unsaved.md), which 8aee201a fixed. In one, [`status` was wrong](bugs/former-coordinator-counts-as-leaderless.md) |
+| 30,000 seeds from 1799570000 | 4ab60a8b | One met [a wrong check](bugs/three-doubtful-checks-in-the-simulator.md) |
+| 70,000 seeds from 1799700000 | 8271b5b3 | The first 60,000 held. Then one [didn't converge](bugs/rests-come-and-go-for-ever.md), and 1799769424 met that wrong check. It holds with the mended one |
+
 #### Earlier releases
 
 The tests are under `crates/cli/tests`. The homes are in `upgrade/main.rs`, and the rest in `the_backups_and_exports_of_earlier_releases_load_whole` of `backups.rs`. They leave no gap.

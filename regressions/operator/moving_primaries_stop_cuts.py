@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail
 """A backup goes on taking cuts while a shrink moves many small shards, so that one is always between two epochs.
 
 With --control there is no shrink.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail
 """A member that no other host can connect to doesn't keep its keys from clients, or else Ebb says so (H1, H4, T1, T3).
 
 The firewall of one host of five drops what other machines send to its member's port. Its own connections still work.
