@@ -139,7 +139,7 @@ pub struct Build {
     pub formats: RangeInclusive<Format>,
 }
 
-pub static THIS_RELEASE: Build = Build { version: "0.6.0", formats: 2..=3 };
+pub static THIS_RELEASE: Build = Build { version: "0.6.1", formats: 2..=3 };
 static DECLARED: OnceLock<Build> = OnceLock::new();
 
 pub fn build() -> &'static Build {
