@@ -2,9 +2,10 @@
 //!
 //! Every option is present, every list has one item, and every number follows from its field's name, so that two
 //! fields can't swap places unnoticed. Every enum has its first variant, but for those on the way to one that is to be
-//! shown. So a new variant adds samples, and changes none.
+//! shown. So a new variant adds samples, and changes none. Nor does a field that `formats/added-fields.txt` lists.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::LazyLock;
 
 use serde::de::value::{Error, StrDeserializer};
 use serde::de::{self, DeserializeSeed, Deserializer, Visitor};
@@ -13,6 +14,11 @@ use serde::de::{self, DeserializeSeed, Deserializer, Visitor};
 const TEXTS: [&str; 8] =
     ["a1", "2030-01-02T03:04:05Z", "10.0.0.1:7", "10.0.0.1", "1h", "1GiB", "info", "ebb/v1"];
 const BYTES: [&[u8]; 2] = [b"bytes", &[1, 2, 0, 0]];
+
+static ADDED_FIELDS: LazyLock<String> = LazyLock::new(|| {
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/../../formats/added-fields.txt");
+    std::fs::read_to_string(file).expect("the list is there")
+});
 
 /// An enum's Rust type, its short name, and a variant.
 type Variant = (&'static str, &'static str, &'static str);
@@ -90,7 +96,7 @@ impl Sampler {
     }
 
     fn parts(&mut self, names: impl IntoIterator<Item = impl ToString>) -> Parts<'_> {
-        Parts(self, names.into_iter().map(|name| name.to_string()).collect())
+        Parts(self, names.into_iter().map(|name| Some(name.to_string())).collect())
     }
 }
 
@@ -176,11 +182,14 @@ impl Deserializer<'static> for &mut Sampler {
 
     fn deserialize_struct<V: Visitor<'static>>(
         self,
-        _: &str,
+        name: &str,
         fields: &[&str],
         visitor: V,
     ) -> Result<V::Value, Error> {
-        visitor.visit_seq(self.parts(fields))
+        let is_added = |field| ADDED_FIELDS.lines().any(|line| line.split_once('.') == Some((name, field)));
+        let given = |field| (!(self.is_human_readable && is_added(field))).then(|| field.to_string());
+        let fields = fields.iter().copied().map(given).collect();
+        visitor.visit_seq(Parts(self, fields))
     }
 
     fn deserialize_enum<V: Visitor<'static>>(
@@ -230,14 +239,14 @@ impl de::VariantAccess<'static> for &mut Sampler {
     }
 }
 
-/// The fields or items that are still to come. A map's are its keys and values in turn.
-struct Parts<'a>(&'a mut Sampler, VecDeque<String>);
+/// The fields or items that are still to come. A map's are its keys and values in turn. `None` leaves one out.
+struct Parts<'a>(&'a mut Sampler, VecDeque<Option<String>>);
 
 impl de::SeqAccess<'static> for Parts<'_> {
     type Error = Error;
 
     fn next_element_seed<S: DeserializeSeed<'static>>(&mut self, seed: S) -> Result<Option<S::Value>, Error> {
-        self.1.pop_front().map(|name| self.0.inside(name, |it| seed.deserialize(it))).transpose()
+        self.1.pop_front().flatten().map(|name| self.0.inside(name, |it| seed.deserialize(it))).transpose()
     }
 }
 
