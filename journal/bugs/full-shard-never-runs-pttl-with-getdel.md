@@ -7,6 +7,7 @@
 **Cause.** A full shard runs a request only if its reply equals its preview, and `PTTL` changes each millisecond.
 
 **Fix.** The digest now covers the key's deadline in place of the time left. A changed deadline still causes a new preview.
+[Scripts later needed a wider rule](full-shard-never-runs-a-script-that-reports-time.md), which replaced this one.
 
 **Test.** `full_shard_never_runs_pttl_with_getdel`.
 

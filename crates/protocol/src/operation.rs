@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
-use crate::expiry::{Deadline, Now};
+use crate::expiry::{Deadline, Micros, Now};
 use crate::store::{KeyPage, ReadError};
 use crate::token::Token;
 use crate::value::{Metadata, Part, Span, Value};
@@ -50,6 +50,10 @@ pub trait Keys {
     /// Like [`Self::now`], for a key whose time to live counts from it.
     fn start_of_life(&mut self) -> Result<Now, ReadError> {
         self.now()
+    }
+    /// Like [`Self::now`], in Unix time, and later for each operation of the shard that asks.
+    fn unique_time(&mut self) -> Result<Micros, ReadError> {
+        self.now().map(|now| (now.millis.cast_signed() + now.unix_offset_millis) * 1000)
     }
     /// Whether every key counts as absent, since the run only finds out what to read from the disk.
     fn is_rehearsal(&self) -> bool {

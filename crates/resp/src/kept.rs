@@ -45,7 +45,7 @@ impl Kept {
 fn needs_both(reply: &Reply) -> bool {
     use Reply::*;
     match reply {
-        Status(_) | Error(_) | Integer(_) | Deadline { .. } | Bulk(_) | Null | Encoded(_) => false,
+        Status(_) | Error(_) | Integer(_) | Bulk(_) | Null | Encoded(_) => false,
         Array(items) => items.iter().any(needs_both),
         Kept(kept) => kept.both().is_some(),
         _ => true,

@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::net::SocketAddr;
 
 use bytes::{BufMut, Bytes, BytesMut};
-use ebb_protocol::expiry::Deadline;
 use ebb_protocol::operation::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -26,11 +25,6 @@ pub enum Reply {
     /// Begins with its code, such as `ERR`.
     Error(Cow<'static, str>),
     Integer(i64),
-    /// An integer that follows from a key's deadline and the time.
-    Deadline {
-        shown: i64,
-        deadline: Deadline,
-    },
     /// As it is to be shown.
     Double(Bytes),
     /// Its digits, with no line break.
@@ -112,22 +106,6 @@ impl Reply {
         }
     }
 
-    /// The reply in a form that the passing of time doesn't change, if that differs.
-    pub fn timeless(&self) -> Option<Self> {
-        match self {
-            Self::Deadline { deadline, .. } => Some(Self::Integer(deadline.get().cast_signed())),
-            Self::Array(items) if items.iter().any(Self::has_deadline) => Some(Self::Array(
-                items.iter().map(|item| item.timeless().unwrap_or_else(|| item.clone())).collect(),
-            )),
-            _ => None,
-        }
-    }
-
-    fn has_deadline(&self) -> bool {
-        matches!(self, Self::Deadline { .. })
-            || matches!(self, Self::Array(items) if items.iter().any(Self::has_deadline))
-    }
-
     pub(crate) fn error(message: impl Into<Cow<'static, str>>) -> Self {
         Self::Error(message.into())
     }
@@ -169,7 +147,7 @@ impl Reply {
             Self::Line(status) => write_line(b'+', status, out),
             // An error may quote a client's bytes, which must not end the line early.
             Self::Error(message) => write_line(b'-', message.replace(['\r', '\n'], " ").as_bytes(), out),
-            Self::Integer(number) | Self::Deadline { shown: number, .. } => write_number(b':', *number, out),
+            Self::Integer(number) => write_number(b':', *number, out),
             Self::Double(shown) if resp3 => write_line(b',', shown, out),
             Self::BigNumber(digits) if resp3 => write_line(b'(', digits, out),
             Self::Bulk(bytes) | Self::Double(bytes) | Self::BigNumber(bytes) => write_blob(b'$', bytes, out),

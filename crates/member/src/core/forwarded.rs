@@ -5,6 +5,9 @@
 //! *preview*. The second takes effect if the reply is still the same, and its dedup record has only a digest. Any shard
 //! tries that once with a huge reply, or one for which the gateway may have no room, but stores one that has changed
 //! meanwhile, which may never stop changing.
+//!
+//! A reply that may show the time is never the same twice. A full shard compares such a run by its [`Footprint`], and gives
+//! up previewing it after a few mismatches, since its writes may show the time too.
 
 use std::cell::Cell;
 
@@ -19,9 +22,12 @@ use ebb_resp::Reply;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::clock::Clock;
+use super::footprint::Footprint;
 
 /// More than any one value.
 const HUGE_REPLY_BYTES: usize = ebb_protocol::slots::MAX_VALUE_BYTES + (1 << 20);
+/// The low bits of a footprint's digest count the mismatches before it, so that the gateway brings the count back.
+const MOST_MISMATCHES: u64 = 0b11;
 
 /// What a member needs to know of a client's request, beyond what replication does.
 pub trait Command: Operation {
@@ -52,10 +58,6 @@ pub trait Command: Operation {
     /// About how long that will be, if it may be long.
     fn reply_bytes(_reply: &Self::Reply) -> usize {
         0
-    }
-    /// What a preview is compared by, if the reply changes as time passes.
-    fn timeless(_reply: &Self::Reply) -> Option<Self::Reply> {
-        None
     }
     /// The error for a request that needs what no replica can read, if the client knows of one.
     fn damage_error(&self) -> Option<Bytes> {
@@ -105,10 +107,6 @@ impl Command for ebb_resp::Request {
         reply.value_bytes()
     }
 
-    fn timeless(reply: &Reply) -> Option<Reply> {
-        reply.timeless()
-    }
-
     fn damage_error(&self) -> Option<Bytes> {
         Some(Bytes::from_static(
             b"-ERR this needs data that is damaged on every replica that is up; see `ebb status`\r\n",
@@ -131,13 +129,21 @@ pub struct Forwarded<C> {
 /// The result of one run.
 struct Run {
     dedup_record: DedupRecord,
-    /// The digest of a preview, unless it is that of the reply's bytes.
-    digest: Option<u64>,
+    /// What a preview is compared by, unless that is the reply's bytes.
+    footprint: Option<u64>,
+}
+
+/// What becomes of a run whose reply is too long to store without a preview.
+enum Comparison {
+    Matches(u64),
+    Preview(u64),
+    Store,
+    Refuse,
 }
 
 impl From<DedupRecord> for Run {
     fn from(dedup_record: DedupRecord) -> Self {
-        Self { dedup_record, digest: None }
+        Self { dedup_record, footprint: None }
     }
 }
 
@@ -195,26 +201,51 @@ impl<C: Command> Forwarded<C> {
         {
             return Ok(if fenced == Fenced::Waits { Verdict::Early } else { Verdict::Late });
         }
-        let (mut dedup_record, digest) = outcome(shard)?.map(|run| (run.dedup_record, run.digest)).unzip();
+        let (mut dedup_record, footprint) =
+            outcome(shard)?.map(|run| (run.dedup_record, run.footprint)).unzip();
+        if let Some(turn) = turn
+            && let Some(whole @ DedupRecord::Reply(reply)) = &dedup_record
+            && (self.is_shard_full && whole.is_bulky()
+                || reply.len() > if turn.wants_preview { SMALL_REPLY_BYTES } else { HUGE_REPLY_BYTES })
+        {
+            match self.compare(turn.previewed, reply, footprint.flatten()) {
+                Comparison::Matches(digest) => dedup_record = Some(DedupRecord::AsPreviewed(digest)),
+                Comparison::Preview(digest) => {
+                    shard.discard();
+                    return Ok(Verdict::Preview { reply: reply.clone(), digest });
+                }
+                Comparison::Store => {}
+                Comparison::Refuse => {
+                    shard.discard();
+                    dedup_record = Some(DedupRecord::NoRoom);
+                }
+            }
+        }
         if dedup_record == Some(DedupRecord::NoRoom) && !may_have_run(&self.stamp, self.command.as_ref()) {
             return Ok(Verdict::NoRoom);
         }
         if let Some(turn) = turn {
-            if let Some(whole @ DedupRecord::Reply(reply)) = &dedup_record
-                && (self.is_shard_full && whole.is_bulky()
-                    || reply.len() > if turn.wants_preview { SMALL_REPLY_BYTES } else { HUGE_REPLY_BYTES })
-            {
-                let digest = digest.flatten().unwrap_or_else(|| xxh3_64(reply));
-                if turn.previewed == Some(digest) {
-                    dedup_record = Some(DedupRecord::AsPreviewed(digest));
-                } else if self.is_shard_full || turn.previewed.is_none() {
-                    shard.discard();
-                    return Ok(Verdict::Preview { reply: reply.clone(), digest });
-                }
-            }
             shard.keep(&self.stamp, turn, dedup_record.as_ref())?;
         }
         Ok(dedup_record.map_or(Verdict::Done(Bytes::new()), verdict))
+    }
+
+    fn compare(&self, previewed: Option<u64>, reply: &[u8], footprint: Option<u64>) -> Comparison {
+        let Some(footprint) = footprint.map(|digest| digest & !MOST_MISMATCHES) else {
+            let digest = xxh3_64(reply);
+            return match previewed {
+                Some(previewed) if previewed == digest => Comparison::Matches(digest),
+                Some(_) if !self.is_shard_full => Comparison::Store,
+                _ => Comparison::Preview(digest),
+            };
+        };
+        let Some(previewed) = previewed else { return Comparison::Preview(footprint) };
+        match previewed & MOST_MISMATCHES {
+            _ if previewed & !MOST_MISMATCHES == footprint => Comparison::Matches(previewed),
+            MOST_MISMATCHES if reply.len() <= SMALL_REPLY_BYTES => Comparison::Store,
+            MOST_MISMATCHES => Comparison::Refuse,
+            mismatches => Comparison::Preview(footprint + mismatches + 1),
+        }
     }
 
     fn outcome(&self, keys: &mut dyn Keys) -> Result<Option<Run>, ReadError> {
@@ -222,14 +253,17 @@ impl<C: Command> Forwarded<C> {
             None => None,
             Some(command) if self.lacks_room && command.needs_room(keys)? => Some(DedupRecord::NoRoom.into()),
             Some(command) => {
-                let reply = command.run(keys)?;
+                let (reply, footprint) = if self.is_shard_full && self.stamp.turn.is_some() {
+                    let mut footprint = Footprint::of(keys);
+                    (command.run(&mut footprint)?, footprint.digest_if_timed())
+                } else {
+                    (command.run(keys)?, None)
+                };
                 if C::reply_bytes(&reply) > self.reply_room {
                     self.wanted_room.set(C::reply_bytes(&reply));
                     return Err(ReadError::Pending);
                 }
-                let timeless = if self.is_shard_full { C::timeless(&reply) } else { None };
-                let digest = timeless.map(|timeless| xxh3_64(&command.encode(timeless)));
-                Some(Run { dedup_record: DedupRecord::Reply(command.encode(reply)), digest })
+                Some(Run { dedup_record: DedupRecord::Reply(command.encode(reply)), footprint })
             }
         })
     }
@@ -267,6 +301,8 @@ mod tests {
         value: Option<Bytes>,
         is_deleted: bool,
         kept: Option<DedupRecord>,
+        /// Each reading of the clock adds one.
+        millis: u64,
     }
 
     impl Keys for Shard {
@@ -279,7 +315,8 @@ mod tests {
         }
 
         fn now(&mut self) -> Result<Now, ReadError> {
-            unreachable!("nothing expires")
+            self.millis += 1;
+            Ok(Now { millis: self.millis, unix_offset_millis: 0 })
         }
 
         fn watch(&mut self, _: &[u8]) -> u64 {
@@ -359,6 +396,10 @@ mod tests {
     const EXPIRES: Duration = Duration::from_secs(4);
 
     fn on_a_full_shard(previewed: Option<u64>) -> Forwarded<GetDel> {
+        forward(GetDel, previewed)
+    }
+
+    fn forward<C>(command: C, previewed: Option<u64>) -> Forwarded<C> {
         let turn = Turn {
             previewed,
             lifetime: Lifetime { expires: EXPIRES, ..Lifetime::default() },
@@ -367,7 +408,7 @@ mod tests {
         let stamp = Stamp { slot: 0, session: Session { generation: 0, id: 0 }, after: 0, turn: Some(turn) };
         Forwarded {
             stamp,
-            command: Some(GetDel),
+            command: Some(command),
             lacks_room: false,
             is_shard_full: true,
             clock: Clock::default(),
@@ -389,6 +430,46 @@ mod tests {
         let verdict = on_a_full_shard(previewed).run_once(&mut shard).unwrap();
         assert_eq!(Some(verdict), previewed.map(Verdict::AsPreviewed));
         assert!(shard.is_deleted && shard.kept == previewed.map(DedupRecord::AsPreviewed));
+    }
+
+    /// Runs a script's next copy as its gateway would send it.
+    fn eval(shard: &mut Shard, source: &'static str, previewed: &mut Option<u64>) -> Verdict {
+        let script = ebb_resp::Request::eval(source.into(), vec!["k".into()], Vec::new());
+        let verdict = forward(script, *previewed).run_once(shard).unwrap();
+        if let Verdict::Preview { digest, .. } = verdict {
+            assert!(!shard.is_deleted && shard.kept.is_none());
+            *previewed = Some(digest);
+        }
+        verdict
+    }
+
+    #[test]
+    fn a_full_shard_runs_a_script_that_shows_the_time_once_it_finds_the_same_values() {
+        let source = "return {redis.call('time'), redis.call('getdel', 'k')}";
+        let (mut shard, mut previewed) = (Shard::default(), None);
+        for byte in [1, 2] {
+            shard.value = Some(vec![byte; 1000].into());
+            assert!(matches!(eval(&mut shard, source, &mut previewed), Verdict::Preview { .. }));
+        }
+        assert_eq!(Some(eval(&mut shard, source, &mut previewed)), previewed.map(Verdict::AsPreviewed));
+        assert!(shard.is_deleted);
+    }
+
+    #[test]
+    fn a_script_whose_writes_show_the_time_ends_after_a_few_previews() {
+        let source = "return redis.call('set', 'k', redis.call('time')[2], 'get')";
+        for (length, is_stored) in [(1000, true), (SMALL_REPLY_BYTES, false)] {
+            let mut shard = Shard { value: Some(vec![1; length].into()), ..Shard::default() };
+            let mut previewed = None;
+            let mut verdicts = (0..5).map(|_| eval(&mut shard, source, &mut previewed));
+            let last = verdicts.find(|verdict| !matches!(verdict, Verdict::Preview { .. }));
+            assert!(if is_stored {
+                matches!(last, Some(Verdict::Done(_)))
+            } else {
+                last == Some(Verdict::NoRoom)
+            });
+            assert_eq!((shard.is_deleted, shard.kept.is_some()), (is_stored, is_stored));
+        }
     }
 
     #[test]

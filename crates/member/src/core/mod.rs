@@ -14,6 +14,7 @@
 
 mod admission;
 mod clock;
+mod footprint;
 mod forwarded;
 mod guests;
 mod meter;

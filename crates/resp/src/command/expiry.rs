@@ -153,5 +153,5 @@ pub(crate) fn shown(keys: &mut Draft, deadline: Deadline, unit: Unit) -> Result<
     let now = keys.now()?;
     let start = if unit.is_unix() { -i128::from(now.unix_offset_millis) } else { now.millis.into() };
     let (millis, unit) = ((i128::from(deadline.get()) - start).max(0), i128::from(unit.millis()));
-    Ok(Reply::Deadline { shown: i64::try_from((millis + unit / 2) / unit).unwrap_or(i64::MAX), deadline })
+    Ok(Reply::Integer(i64::try_from((millis + unit / 2) / unit).unwrap_or(i64::MAX)))
 }

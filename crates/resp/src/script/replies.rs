@@ -28,7 +28,7 @@ pub(super) fn for_script(reply: Reply, resp3: bool) -> Lua {
     let all = |items: Vec<Reply>| items.into_iter().map(|item| for_script(item, resp3)).collect();
     match reply {
         Reply::Null | Reply::NullArray => Lua::Null,
-        Reply::Integer(number) | Reply::Deadline { shown: number, .. } => Lua::Integer(number),
+        Reply::Integer(number) => Lua::Integer(number),
         Reply::Double(shown) if resp3 && let Some(number) = double::nearest(&shown) => Lua::Double(number),
         Reply::Bulk(bytes) | Reply::Double(bytes) => Lua::Bulk(bytes),
         Reply::Status(status) => Lua::Status(status.into()),
