@@ -15,6 +15,9 @@
 //! bound, and its first record pairs the others with their upper bounds, so the time can't catch up later. Each new deadline is
 //! logged with the time at which it was given, so no later primary shows a longer life than was set.
 //!
+//! **No two writes share a time.** Scripts name things after `TIME`, so each request that asks gets a later microsecond than
+//! the one before. A write that asks is logged with a record, and the next primary begins a little past the last record.
+//!
 //! The time of day only translates Unix times in commands, by an offset in the record. That follows the machines' clocks as
 //! [`time_of_day`] says, except through a large jump, which is reported. Until that has lasted for a day, or is undone, a
 //! Unix time is read by whichever of the two clocks gives the key longer.
@@ -41,6 +44,9 @@ const BUSY_RECORD_GAP: Micros = SECOND;
 /// While any key has a deadline, a record is logged this often. A power cut adds this much to their lives at most,
 /// beyond its own length.
 const RECORD_GAP: Micros = 60 * SECOND;
+/// How far a write's unique time may be past the last record. One is logged for each millisecond, and the requests of a
+/// batch, which share one reading of the clock, take a microsecond each.
+const UNIQUE_TIME_LEAD: Micros = SECOND / 100;
 /// How many members beyond a shard are asked before its time of day goes forward.
 const OTHER_CLOCKS: usize = 8;
 
@@ -54,6 +60,8 @@ pub(crate) struct ShardClock {
     /// Stands in for the record's, once too few of its machines are left. An epoch that takes no writes can log no other.
     restart: Option<Restart>,
     latest: Micros,
+    /// No request has had a later unique time, on the shard's clock.
+    last_unique: Micros,
     has_recorded: bool,
     /// How far the time of day has jumped, in milliseconds, while that is in doubt.
     pub jump: Option<i64>,
@@ -100,13 +108,14 @@ impl RequestTime {
 
 impl ShardClock {
     pub fn new(committed: Option<ClockRecord>) -> Self {
-        Self { record: committed, ..Self::default() }
+        let last_unique = committed.as_ref().map_or(0, |record| record.time + UNIQUE_TIME_LEAD);
+        Self { record: committed, last_unique, ..Self::default() }
     }
 
     /// Takes in the hidden rows of an entry of an earlier primary.
     pub fn inherit(&mut self, index: u64, rows: &[Effect]) {
         if rows.iter().any(|row| ClockRecord::advance(&mut self.record, row)) {
-            self.index = index;
+            *self = Self { index, ..Self::new(self.record.take()) };
         }
     }
 
@@ -202,6 +211,14 @@ impl ShardClock {
             self.restart = Some(Restart { time, uptimes, missed_an_outage });
         }
         Some(instant)
+    }
+
+    /// The request's instant in Unix time, or the microsecond after the last request's.
+    pub fn unique_time(&mut self, instant: RequestTime) -> Micros {
+        // Until its first record, a shard goes by the time of day, which may have been set back by any amount.
+        let was_set_back = self.last_unique > instant.time + SECOND;
+        self.last_unique = if was_set_back { instant.time } else { instant.time.max(self.last_unique + 1) };
+        self.last_unique + 1000 * instant.now().unix_offset_millis
     }
 
     /// Whether an entry that gives a key a deadline must have a new record. One is enough for each millisecond.

@@ -5,7 +5,7 @@ mod fences;
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use ebb_protocol::expiry::{Deadline, Now};
+use ebb_protocol::expiry::{Deadline, Micros, Now};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::key_map::KeyMap;
 use ebb_protocol::log::Effect;
@@ -95,6 +95,7 @@ pub(crate) struct View<'a, S, R> {
     /// Each key is looked up, but counts as absent, so that the operation goes on to its others. Nothing of it is kept.
     pub is_rehearsal: bool,
     instant: Option<RequestTime>,
+    unique_time: Option<Micros>,
     /// The deadline of the last key that the request found with one. A write that only keeps it gives no new one.
     found_deadline: Option<Deadline>,
     needs_record: bool,
@@ -126,6 +127,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
             has_scanned: false,
             is_rehearsal: false,
             instant: None,
+            unique_time: None,
             found_deadline: None,
             needs_record: false,
             has_met_fence: false,
@@ -140,8 +142,12 @@ impl<'a, S: Store, R> View<'a, S, R> {
     pub fn finish(mut self) -> (Vec<Effect>, Vec<Effect>, u64, Option<Effect>) {
         self.local.value_bytes_read += self.bytes_read;
         self.writes.keys().for_each(|key| self.local.watches.note_write(key));
-        let effects = self.writes.into_pairs().map(|(key, value)| Effect { key, value }).collect();
+        let effects = Vec::from_iter(self.writes.into_pairs().map(|(key, value)| Effect { key, value }));
         self.dedup_records.extend(self.token_rows.into_values());
+        // A later primary's unique times begin past the last record. A read alone is worth no entry.
+        if self.unique_time.is_some() && !(effects.is_empty() && self.dedup_records.is_empty()) {
+            self.needs_record |= self.instant.is_some_and(|it| self.overlay.clock.is_record_due(it));
+        }
         let record = self.instant.filter(|_| self.needs_record);
         let record =
             record.map(|it| self.overlay.clock.record(self.local, (self.shard, &self.epoch.replicas), it));
@@ -302,6 +308,12 @@ impl<S: Store, R> Keys for View<'_, S, R> {
         self.now()?;
         self.instant.iter_mut().for_each(RequestTime::note_lag);
         self.now()
+    }
+
+    fn unique_time(&mut self) -> Result<Micros, ReadError> {
+        self.now()?;
+        let instant = self.instant.expect("the clock was read");
+        Ok(*self.unique_time.get_or_insert_with(|| self.overlay.clock.unique_time(instant)))
     }
 
     fn is_rehearsal(&self) -> bool {

@@ -112,10 +112,9 @@ impl<'a, 'b> Commands<'a, 'b> {
 
     /// The shard's clock, by which its keys expire.
     fn time(&mut self) -> Result<Reply, Stop> {
-        let now = self.draft.now()?;
-        let millis = now.millis.saturating_add_signed(now.unix_offset_millis);
+        let micros = self.draft.unique_time()?;
         Ok(Reply::Array(
-            [millis / 1000, millis % 1000 * 1000].map(|part| Reply::bulk(part.to_string())).into(),
+            [micros / 1_000_000, micros % 1_000_000].map(|part| Reply::bulk(part.to_string())).into(),
         ))
     }
 }

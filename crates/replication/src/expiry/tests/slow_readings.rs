@@ -113,6 +113,31 @@ fn a_write_logs_the_time_if_it_gives_a_deadline_but_not_if_it_keeps_one() {
 }
 
 #[test]
+fn each_write_has_a_later_time_than_the_last_even_if_another_primary_ran_that() {
+    let (Primary(mut local, clock), mut overlay) = (Primary::new(), Overlay::default());
+    overlay.clock = clock;
+    let epoch = Epoch { number: 1, primary: MemberId(0), replicas: replicas(&[0, 1, 2]) };
+    let mut times = Vec::new();
+    // The second primary's clock is behind the first's, as after a slow reading.
+    for (micros, is_new_primary) in [(50_300, false), (50_999, false), (50_400, true)] {
+        local.now = Time::from_micros(micros);
+        if is_new_primary {
+            overlay.clock = ShardClock::new(overlay.clock.last_record().cloned());
+        }
+        for _ in 0..1500 {
+            let mut view = View::new(ShardId(0), &epoch, &mut local, &mut overlay);
+            times.push(view.unique_time().unwrap());
+            assert_eq!(view.unique_time().ok().as_ref(), times.last(), "it stands still in a request");
+            view.put("k".into(), None);
+            view.finish();
+        }
+    }
+    assert!(times.is_sorted_by(|earlier, later| earlier < later));
+    assert_eq!(times[0] % SECOND, 50_300);
+    assert!(times[times.len() - 1] - times[0] < SECOND / 50);
+}
+
+#[test]
 fn a_remaining_life_is_no_longer_than_a_stand_in_just_made_it() {
     let (first, set) = stand_in(QUICK, SLOW);
     let read = first.hand_over(0).hear(10_020, &[0, 3, 1], &[3, 1].map(|id| (id, QUICK, QUICK)));

@@ -1,6 +1,7 @@
 //! What a script needs of a draft beyond its commands. It may make far more than its request carried.
 
 use bytes::Bytes;
+use ebb_protocol::expiry::Micros;
 
 use super::{Draft, Stop};
 
@@ -11,6 +12,10 @@ impl Draft<'_> {
 
     pub fn read_ahead(&mut self, key: &Bytes) -> Result<(), Stop> {
         self.value(key).map(drop)
+    }
+
+    pub fn unique_time(&mut self) -> Result<Micros, Stop> {
+        self.keys.unique_time().map_err(Stop::Unread)
     }
 
     pub fn read_bytes(&self) -> usize {
