@@ -13,7 +13,7 @@ const CALL_STEPS: usize = 4;
 
 pub(crate) struct Call<'a> {
     pub lua: &'a Lua,
-    pub state: &'a State,
+    pub state: &'a Rc<State>,
     name: &'static str,
     pub arguments: MultiValue,
 }
@@ -47,10 +47,11 @@ impl<'a> Library<'a> {
     pub fn define_free<R: IntoLuaMulti + 'static>(
         &self,
         name: &str,
-        function: fn(&State) -> R,
+        function: fn(&Lua, &State, Value) -> R,
     ) -> Result<()> {
         let state = self.state.clone();
-        self.table.raw_set(name, self.lua.create_function(move |_, ()| Ok(function(&state)))?)
+        self.table
+            .raw_set(name, self.lua.create_function(move |lua, first| Ok(function(lua, &state, first)))?)
     }
 }
 

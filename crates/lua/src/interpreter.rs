@@ -7,17 +7,14 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use mlua::{Function, HookTriggers, Lua, LuaOptions, MultiValue, Result, StdLib, Table, Value, VmState};
+use mlua::{Function, Lua, LuaOptions, MultiValue, Result, StdLib, Table, Value};
 use rustc_hash::FxHashMap;
 
 use crate::compiler::{Compiler, compile_error};
-use crate::errors;
 use crate::library::{self, Environment, redis};
 use crate::state::{MEMORY_BYTES, State};
-use crate::{Budget, Halt, Host, Reply, Script};
+use crate::{Budget, Halt, Host, Reply, Script, errors, hook};
 
-/// The budget is checked after so many instructions. One may take a tenth of a second, so they are few.
-const STRIDE: u32 = 4;
 /// What it may hold between runs.
 const KEPT_BYTES: usize = 8 << 20;
 const COMPILED_SOURCE_BYTES: usize = 2 << 20;
@@ -63,6 +60,8 @@ struct Interpreter {
     /// Their places, by their source, since a guest could name any hash.
     compiled: FxHashMap<Box<[u8]>, usize>,
     compiled_bytes: usize,
+    /// Of the errors that were raised since the last collection.
+    raised_bytes: usize,
     state: Rc<State>,
     lua: Lua,
 }
@@ -71,16 +70,12 @@ impl Interpreter {
     fn new() -> Result<Self> {
         let lua = Lua::new_with(StdLib::TABLE | StdLib::STRING | StdLib::MATH, LuaOptions::default())?;
         let state = Rc::new(State::default());
-        let (for_hook, for_handler) = (state.clone(), state.clone());
+        let for_handler = state.clone();
         let environment = library::environment(&lua, &state)?;
-        lua.set_global_hook(HookTriggers::new().every_nth_instruction(STRIDE), move |_, _| {
-            for_hook.charge(STRIDE as usize).map(|()| VmState::Continue)
-        })?;
+        hook::set(&lua, &state, false)?;
         let note_line = lua.create_function(move |lua, error: Value| {
             for_handler.failed_line.set(errors::script_line(lua));
-            // A handler that raised an error would be called again.
-            Ok(errors::caught(lua, &for_handler, error)
-                .unwrap_or_else(|error| Value::Error(for_handler.stop(errors::halt_for(&error)).into())))
+            Ok(errors::handle(lua, &for_handler, error))
         })?;
         Ok(Self {
             compiler: Compiler::new(&lua, environment.seen.clone())?,
@@ -90,6 +85,7 @@ impl Interpreter {
             functions: lua.create_table()?,
             compiled: FxHashMap::default(),
             compiled_bytes: 0,
+            raised_bytes: 0,
             state,
             lua,
         })
@@ -131,7 +127,7 @@ impl Interpreter {
             }
             lua.set_memory_limit(lua.used_memory() + MEMORY_BYTES)?;
             let outcome = self.xpcall.call((function, &self.note_line));
-            lua.set_memory_limit(0).and(outcome)
+            hook::reset(lua, state).and(lua.set_memory_limit(0)).and(outcome)
         })?;
         match has_succeeded {
             true => Reply::from_lua(&value, state, 0),
@@ -151,12 +147,17 @@ impl Interpreter {
 
     /// Returns whether it is fit for another run. One that has met a limit may have been stopped anywhere.
     fn tidy(&mut self) -> bool {
-        let is_small = |most| self.lua.used_memory() <= most;
+        self.raised_bytes += self.state.raised_bytes.take();
         matches!(self.state.halt.take(), None | Some(Halt::ByHost))
-            && (is_small(KEPT_BYTES) || self.collect().is_ok() && is_small(KEPT_BYTES * 3 / 4))
+            && (self.bytes() <= KEPT_BYTES || self.collect().is_ok() && self.bytes() <= KEPT_BYTES * 3 / 4)
     }
 
-    fn collect(&self) -> Result<()> {
+    fn bytes(&self) -> usize {
+        self.lua.used_memory() + self.raised_bytes
+    }
+
+    fn collect(&mut self) -> Result<()> {
+        self.raised_bytes = 0;
         ["KEYS", "ARGV"].into_iter().try_for_each(|name| self.environment.globals.raw_set(name, false))?;
         self.lua.gc_collect()
     }

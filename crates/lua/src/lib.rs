@@ -8,6 +8,7 @@ mod budget;
 mod call;
 mod compiler;
 mod errors;
+mod hook;
 mod interpreter;
 mod library;
 mod pattern;
@@ -49,5 +50,7 @@ pub enum Halt {
     Time,
     Memory,
     Depth,
+    /// Too many in one call.
+    Values,
     ByHost,
 }

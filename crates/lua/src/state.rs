@@ -23,11 +23,29 @@ pub(crate) struct State {
     pub names: RefCell<FxHashMap<usize, usize>>,
     /// Where the script was when it raised an error that nothing caught.
     pub failed_line: Cell<Option<usize>>,
+    pub watches_calls: Cell<bool>,
+    /// Whether the error that is unwinding has met its handler.
+    pub is_error_handled: Cell<bool>,
+    /// Of the errors that were raised in Rust. Lua's heap has only a pointer to each.
+    pub raised_bytes: Cell<usize>,
 }
 
 impl State {
     pub fn begin(&self, budget: Budget, seed: u64) {
-        let Self { budget: own_budget, halt, wants_resp3, random, json, names, failed_line } = self;
+        let Self {
+            budget: own_budget,
+            halt,
+            wants_resp3,
+            random,
+            json,
+            names,
+            failed_line,
+            watches_calls: _,
+            is_error_handled,
+            raised_bytes,
+        } = self;
+        is_error_handled.set(false);
+        raised_bytes.set(0);
         own_budget.replace(budget);
         random.set(seed);
         let _earlier = (halt.take(), wants_resp3.take(), json.take(), names.take(), failed_line.take());
@@ -46,6 +64,11 @@ impl State {
     /// For a string that is being built outside Lua's heap, and is to be this long. It will then exist twice.
     pub fn check_size(&self, bytes: usize) -> Result<()> {
         if bytes > MEMORY_BYTES / 2 { Err(self.stop(Halt::Memory)) } else { Ok(()) }
+    }
+
+    pub fn count_raised(&self, bytes: usize) -> Result<()> {
+        self.raised_bytes.update(|raised| raised + bytes);
+        self.check_size(self.raised_bytes.get())
     }
 
     /// The first reason stands.

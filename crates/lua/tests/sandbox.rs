@@ -195,7 +195,7 @@ fn no_script_reaches_files_or_bytecode() {
     for prefix in ["", "#!lua\n"] {
         assert!(error(&format!("{prefix}\x1bLuaQ\0\x01\x04\x08\x04\x08\0")).contains("Error compiling"));
     }
-    assert!(error("return unpack({}, -2^31, 2^31 - 1)").contains("too many results"));
+    assert_eq!(run("return unpack({}, -2^31, 2^31 - 1)"), Err(Halt::Values));
     assert_eq!(run("local t = {} return tostring(t) .. tostring(type) .. tostring(t)"), {
         text("table: 0x00000001function: 0x00000002table: 0x00000001")
     });
@@ -256,4 +256,62 @@ fn thousands_of_values_pass_through_a_call() {
         let outcome = run(&format!("return select('#', cmsgpack.unpack(('\\161a'):rep({count})))"));
         assert!(outcome == Ok(Reply::Integer(count)) || count > 7900, "{outcome:?}");
     }
+}
+
+#[test]
+fn unpack_past_its_limit_is_halted() {
+    assert_eq!(run("return select('#', unpack({}, 1, 7900))"), Ok(Reply::Integer(7900)));
+    assert_halts(&[Halt::Values], &["unpack({}, 1, 7901)", "unpack({}, 1, 7999)", "unpack({}, 1, 9000)"]);
+    assert_halts(&[Halt::Values], &["cmsgpack.unpack(('\\1'):rep(9000))"]);
+}
+
+#[test]
+fn no_text_of_an_error_passes_for_a_limit() {
+    let texts = [
+        "stack overflow",
+        "C stack overflow",
+        "not enough memory",
+        "error in error handling",
+        "sandbox: a b",
+    ];
+    let raisers = [
+        "pcall(error, TEXT)",
+        "pcall(assert, false, TEXT)",
+        "pcall(function() error(TEXT, 0) end)",
+        "pcall(function(text) return error(text, 0) end, TEXT)",
+        "pcall(setmetatable({}, {__call = function(_, text) error(text, 0) end}), TEXT)",
+        "xpcall(function() error(TEXT, 0) end, function(problem) return problem end)",
+        "xpcall(error, function() return TEXT end)",
+    ];
+    for said in texts {
+        for raiser in raisers {
+            let source = format!("return select(2, {})", raiser.replace("TEXT", &format!("'{said}'")));
+            assert_eq!(run(&source), text(said), "{source}");
+        }
+        for raiser in ["error(", "return error(", "assert(false, "] {
+            let expected = format!("ERR user_script:1: {said} script: on @user_script:1.");
+            assert_eq!(error(&format!("{raiser}'{said}')")), expected);
+        }
+    }
+    assert_eq!(run("return select(2, xpcall(error, error))"), text("error in error handling"));
+}
+
+#[test]
+fn errors_count_as_memory() {
+    let name = "n".repeat(100_000);
+    let source = format!("local {name} = string.rep for i = 1, 500 do pcall(function() {name}() end) end");
+    assert!(matches!(run(&source), Err(Halt::Memory | Halt::Time)));
+    let quoted = "return #select(2, pcall(cjson.encode_keep_buffer, ('a'):rep(1e6))) < 1000";
+    assert_eq!(run(quoted), Ok(Reply::Integer(1)));
+}
+
+/// If the instruction came to its end, it would run out of memory there.
+#[test]
+fn a_halt_ends_a_concatenation_between_its_metamethods() {
+    let fill = "local big, t = ('a'):rep(8e6), {} for i = 1, 4e5 do t[i] = '' end";
+    let operands = format!("{}{}''", "big .. ".repeat(5), "t .. ".repeat(180));
+    assert_eq!(
+        run(&format!("{fill} setmetatable(t, {{__concat = table.concat}}) return {operands}")),
+        Err(Halt::Time)
+    );
 }

@@ -121,6 +121,9 @@ impl Script {
             Halt::Depth => Stop::Limit(
                 "ERR script nested too deeply, and had no effect: stack overflow in its calls, a pattern or its reply",
             ),
+            Halt::Values => Stop::Limit(
+                "ERR script used too many values at once, and had no effect: a call may have 7,900 arguments, and unpack as many results",
+            ),
         })?);
         draft.count_reply(reply.value_bytes())?;
         draft.note_made(reply.value_bytes());

@@ -3,15 +3,24 @@
 use mlua::{Result, Value};
 
 use crate::call::{Library, type_name};
-use crate::errors;
+use crate::{errors, hook};
 
 const SECONDS_IN_A_STEP: f64 = 1e-8;
 
 pub(super) fn fill(library: &Library) -> Result<()> {
-    library.define("caught", |call| errors::caught(call.lua, call.state, call.get(1).clone()))?;
-    library.define_free("has_halted", |state| state.halt.get().is_some())?;
+    library.define_free("handle", errors::handle)?;
+    library.define("caught", |call| {
+        errors::check_is_no_limit(call.state, call.get(1)).map(|()| call.get(1).clone())
+    })?;
+    library.define("caught_from_c", |call| {
+        errors::caught_from_c(call.lua, call.state, call.get(1), call.get(2).clone())
+    })?;
+    library.define("watch_calls", |call| match call.state.watches_calls.get() {
+        true => Ok(()),
+        false => hook::set(call.lua, call.state, true),
+    })?;
     // A real clock would differ between two runs of one request.
-    library.define_free("clock", |state| state.budget.borrow().steps() as f64 * SECONDS_IN_A_STEP)?;
+    library.define_free("clock", |_, state, _| state.budget.borrow().steps() as f64 * SECONDS_IN_A_STEP)?;
     // An address would too, and would help to exploit a bug in Lua.
     library.define("hide_address", |call| {
         let (value, shown, kind) = (call.get(1), call.get(2), type_name(call.get(1)));

@@ -11,6 +11,8 @@ use crate::call::{Call, Library};
 
 /// It also bounds the recursion.
 const MOST_DEPTH: i64 = 1000;
+/// Of an argument, in an error.
+const QUOTED_BYTES: usize = 128;
 
 /// On Valkey they outlast the script that changes them.
 #[derive(Clone, Copy)]
@@ -91,9 +93,12 @@ fn switch(call: &Call, setting: &mut bool) -> Result<bool> {
     *setting = match call.get(1) {
         Value::Nil => *setting,
         Value::Boolean(is_on) => *is_on,
-        _ => match &call.string(1)?.to_string_lossy()[..] {
-            word @ ("on" | "off") => word == "on",
-            other => return Err(call.bad_argument(1, format_args!("invalid option '{other}'"))),
+        _ => match &*call.string(1)?.as_bytes() {
+            word @ (b"on" | b"off") => word == b"on",
+            other => {
+                let excerpt = String::from_utf8_lossy(&other[..other.len().min(QUOTED_BYTES)]);
+                return Err(call.bad_argument(1, format_args!("invalid option '{excerpt}'")));
+            }
         },
     };
     Ok(*setting)

@@ -18,9 +18,12 @@ local function view_of(library, view)
 end
 view_of({}, hidden_metatable)
 
+-- Lua's own functions that a script gets as they are. None of them calls back into it.
+local is_in_c = {}
 local function pick(library, names, into)
   for name in names:gmatch("%S+") do
     into[name] = assert(library[name])
+    is_in_c[library[name]] = library ~= strings and library ~= tables
   end
   return into
 end
@@ -32,40 +35,72 @@ local safe_math = pick(math, [[abs acos asin atan atan2 ceil cos cosh deg exp fl
   min mod modf pi pow rad sin sinh sqrt tan tanh]], native.math)
 
 -- `caught` raises a halt again. Valkey's `pcall` gives a command's error as a string.
-local caught, has_halted, raw_pcall, raw_xpcall, raw_get = base.caught, base.has_halted, pcall, xpcall, rawget
-local function after_pcall(has_succeeded, ...)
-  if has_succeeded then
-    return true, ...
-  end
-  local problem = caught((...))
+local handle, caught, caught_from_c = base.handle, base.caught, base.caught_from_c
+local raw_pcall, raw_xpcall, raw_get, raw_unpack = pcall, xpcall, rawget, unpack
+local function failure(problem)
   local message = type(problem) == "table" and raw_get(problem, "err")
   return false, type(message) == "string" and message or problem
 end
 
-function globals.pcall(...)
-  return after_pcall(raw_pcall(...))
-end
-
-local function after_xpcall(has_succeeded, ...)
+local function after_pcall(has_succeeded, ...)
   if has_succeeded then
     return true, ...
   end
-  return false, caught((...))
+  return failure(caught((...)))
+end
+
+local function after_pcall_of_c(work, has_succeeded, ...)
+  if has_succeeded then
+    return true, ...
+  end
+  return failure(caught_from_c(work, (...)))
+end
+
+-- Only `xpcall` takes a handler, and it passes no arguments. A function in C would name the closure in its errors.
+local is_callable = { table = true, ["function"] = true }
+local function bind(work, ...)
+  local count, arguments = select("#", ...), { ... }
+  return function()
+    return work(raw_unpack(arguments, 1, count))
+  end
+end
+
+function globals.pcall(...)
+  local work = ...
+  if is_in_c[work] or not is_callable[type(work)] then
+    return after_pcall_of_c(work, raw_pcall(...))
+  end
+  return after_pcall(raw_xpcall(select("#", ...) == 1 and work or bind(...), handle))
+end
+
+-- A script can't see the stack, so its handler may run once that has unwound. Lua gives a handler its own errors too.
+local HANDLER_TRIES = 20
+local function after_xpcall(handler, has_succeeded, ...)
+  if has_succeeded then
+    return true, ...
+  end
+  local problem = caught((...))
+  for _ = 1, type(handler) == "function" and HANDLER_TRIES or 0 do
+    has_succeeded, problem = raw_xpcall(bind(handler, problem), handle)
+    if has_succeeded then
+      return false, problem
+    end
+    problem = caught(problem)
+  end
+  return false, "error in error handling"
 end
 
 function globals.xpcall(work, handler)
-  return after_xpcall(raw_xpcall(work, function(problem)
-    -- No hook runs in the handler of a hook's error, so nothing could stop the script's.
-    if not has_halted() then
-      return handler(caught(problem))
-    end
-  end))
+  return after_xpcall(handler, raw_xpcall(work, handle))
 end
 
+local watch_calls = base.watch_calls
 for name, change in pairs({ rawset = rawset, setmetatable = setmetatable }) do
   globals[name] = function(...)
     if views[...] then
       refuse_change()
+    elseif name == "setmetatable" then
+      watch_calls()
     end
     return change(...)
   end
@@ -95,7 +130,7 @@ function globals.tostring(...)
   return raw_tostring(...)
 end
 
-local raw_unpack, bounds = unpack, tables.unpack
+local bounds = tables.unpack
 function globals.unpack(list, first, last)
   return raw_unpack(list, bounds(list, first, last))
 end

@@ -4,12 +4,13 @@
 
 use mlua::{Function, Lua, Result, Table, Value};
 
+use crate::Halt;
 use crate::call::{Call, Library};
 
 /// The name in Lua's registry of the table that has each read-only view as a key.
 pub(crate) const VIEWS: &str = "views";
-/// As Lua's stack allows.
-const MOST_RESULTS: i64 = 8000;
+/// Lua's stack holds 8,000 values, and the call that takes these needs some more.
+const MOST_RESULTS: i64 = 7900;
 
 pub(super) fn fill(library: &Library, lua: &Lua) -> Result<()> {
     let originals: Table = lua.globals().raw_get("table")?;
@@ -39,7 +40,7 @@ pub(super) fn fill(library: &Library, lua: &Lua) -> Result<()> {
         let first = call.optional_integer(2)?.unwrap_or(1) as i32;
         let last = call.optional_integer(3)?.unwrap_or(length) as i32;
         match i64::from(last) - i64::from(first) {
-            MOST_RESULTS.. => Err(call.error("too many results to unpack")),
+            MOST_RESULTS.. => Err(call.state.stop(Halt::Values)),
             count => call.state.charge(count.max(0) as usize / 4).map(|()| (first, last)),
         }
     })
