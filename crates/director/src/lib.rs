@@ -39,6 +39,7 @@ mod read_back;
 mod receivers;
 mod recorder;
 mod recover;
+mod renewals;
 mod room;
 mod roster;
 mod situation;

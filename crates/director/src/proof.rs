@@ -16,6 +16,7 @@ use ebb_protocol::{EpochNumber, MemberId, ShardId, Time};
 use crate::command::Step;
 use crate::facts::View;
 use crate::proposer::Proposer;
+use crate::renewals::Renewals;
 use crate::roster::Presence;
 use crate::wording::list_shards;
 use crate::{Action, ClusterMap, RequestId, scramble};
@@ -79,6 +80,7 @@ impl Proofs {
     pub fn begin(
         &mut self,
         view: View,
+        renewals: &mut Renewals,
         request: RequestId,
         fence: u64,
         leavers: BTreeSet<MemberId>,
@@ -86,6 +88,9 @@ impl Proofs {
     ) -> Result<(), Refusal> {
         view.map.check_fence(fence)?;
         let leavers = sift(view.map, leavers, |shard| is_provable(view, shard), TOO_FEW_REPLICAS)?;
+        // A comparison reads the replicas too, so the wait for one is part of the drain's course.
+        let stretch = stretch(view);
+        leavers.iter().for_each(|leaver| renewals.note_progress(view, *leaver, stretch));
         let is_compared = |shard| !view.situation(shard).has_uncompared_twins();
         let mut leavers = sift(view.map, leavers, is_compared, "the replicas are still being compared")?;
         // A sole voter that restarts must hear from every member, and a retired one's pod is stopped.
@@ -102,11 +107,14 @@ impl Proofs {
             request,
             fence,
             nonce: self.last_nonce,
-            exclusions: leavers.iter().map(|leaver| (*leaver, view.map.exclusion_of(*leaver))).collect(),
+            exclusions: leavers
+                .iter()
+                .map(|leaver| (*leaver, renewals.exclusion_of(view.map, *leaver)))
+                .collect(),
             leavers,
             retires,
             began: view.now,
-            stretch: stretch(view),
+            stretch,
             repeat_at: view.now,
             open: shards.into_iter().map(|shard| (shard, None)).collect(),
             changed: BTreeSet::new(),
@@ -116,7 +124,13 @@ impl Proofs {
     }
 
     /// Call after the map is published, so that a primary knows the epoch that it is asked about.
-    pub fn advance(&mut self, view: View, proposer: &mut Proposer, actions: &mut Vec<Action>) {
+    pub fn advance(
+        &mut self,
+        view: View,
+        renewals: &Renewals,
+        proposer: &mut Proposer,
+        actions: &mut Vec<Action>,
+    ) {
         for mut round in std::mem::take(&mut self.rounds) {
             let may_end_well = || round.open.keys().any(|shard| is_provable(view, *shard));
             let late = view.now.checked_sub(round.began + TIME_LIMIT);
@@ -128,11 +142,14 @@ impl Proofs {
                 || late.is_some_and(|late| late >= round.stretch || !may_end_well())
             {
                 let request = round.request;
-                if let Err(refusal) = Self::conclude(view, round, proposer) {
+                if let Err(refusal) = Self::conclude(view, renewals, round, proposer) {
                     actions.push(Action::Reply { id: request, reply: AdminReply::Refused(refusal) });
                 }
             } else {
-                Self::ask_primaries(view, &mut round, actions);
+                match renewals.are_named(view.map) {
+                    true => Self::ask_primaries(view, &mut round, actions),
+                    false => proposer.raise_version(),
+                }
                 self.rounds.push(round);
             }
         }
@@ -168,12 +185,17 @@ impl Proofs {
     }
 
     /// A shard's proof stands only if no replica that took part has failed, or begun to leave, since.
-    fn conclude(view: View, round: Round, proposer: &mut Proposer) -> Result<(), Refusal> {
+    fn conclude(
+        view: View,
+        renewals: &Renewals,
+        round: Round,
+        proposer: &mut Proposer,
+    ) -> Result<(), Refusal> {
         let has_answered = |shard| round.proved.contains_key(&shard);
         let leavers =
             sift(view.map, round.leavers, has_answered, "no answer to the proof from all replicas")?;
         // A leaver may have been called back and excluded anew.
-        if leavers.iter().any(|leaver| round.exclusions[leaver] != view.map.exclusion_of(*leaver)) {
+        if leavers.iter().any(|leaver| round.exclusions[leaver] != renewals.exclusion_of(view.map, *leaver)) {
             return Err(Refusal::Waiting("a leaver was excluded again during the proof".into()));
         }
         let stays =

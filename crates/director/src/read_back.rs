@@ -14,6 +14,7 @@ use ebb_protocol::{COPIES, MemberId, Time};
 
 use crate::copies::Copies;
 use crate::facts::View;
+use crate::renewals::Renewals;
 use crate::situation::Situation;
 use crate::{Action, SessionId};
 
@@ -40,11 +41,11 @@ struct Told {
 }
 
 impl ReadBacks {
-    pub fn review(&mut self, view: View, copies: &Copies, actions: &mut Vec<Action>) {
-        if view.now < self.next_review {
+    pub fn review(&mut self, view: View, copies: &Copies, renewals: &Renewals, actions: &mut Vec<Action>) {
+        if view.now < self.next_review || !renewals.are_named(view.map) {
             return;
         }
-        let mut orders = orders(view);
+        let mut orders = orders(view, renewals);
         if orders.is_empty() && self.told.is_empty() {
             return;
         }
@@ -81,13 +82,12 @@ impl ReadBacks {
     }
 }
 
-fn orders(View { map, .. }: View) -> BTreeMap<MemberId, ReadBackOrder> {
+fn orders(View { map, .. }: View, renewals: &Renewals) -> BTreeMap<MemberId, ReadBackOrder> {
     let (mut held_by_exclusion, mut orders) = (BTreeMap::new(), BTreeMap::<_, ReadBackOrder>::new());
     for leaver in map.member_ids().filter(|member| map.standing(*member) != Some(Standing::Active)) {
-        orders.entry(leaver).or_default().exclusions.insert(map.exclusion_of(leaver));
-        let held = held_by_exclusion
-            .entry(map.exclusion_of(leaver))
-            .or_insert_with(|| vec![false; map.shards.len()]);
+        let exclusion = renewals.exclusion_of(map, leaver);
+        orders.entry(leaver).or_default().exclusions.insert(exclusion);
+        let held = held_by_exclusion.entry(exclusion).or_insert_with(|| vec![false; map.shards.len()]);
         map.shards_held(leaver).into_iter().for_each(|shard| held[usize::from(shard.0)] = true);
     }
     for (exclusion, held) in held_by_exclusion {

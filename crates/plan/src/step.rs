@@ -135,17 +135,14 @@ fn resume_creation(world: &World, mut draft: Draft) -> Step {
 fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> Step {
     let plan = Membership::plan(world);
     let paused = world.cluster.requests.paused;
-    let mut held = &crate::disks::held_leavers(world, &plan) | &crate::maintenance::held_leavers(world);
-    held.extend(crate::gateways::held_leavers(world));
-    held.extend(limits::hold(world).into_iter().flat_map(|hold| hold.members));
+    let held = &renewal::kept_leavers(world) | &crate::disks::held_leavers(world, &plan);
     let needed = crate::recall::needed_leavers(world);
     let next = |member: &Member| {
         // The proof of one that is needed is void.
         let stage =
             if needed.contains(&member.id) { member.stage?.min(Stage::Drained) } else { member.stage? };
         let next = removal::next(stage, Seen::of(member), plan.recalled.contains(&member.id));
-        let is_held = world.cluster.requests.hold_removals() || held.contains(&member.id);
-        Some((member.id, next.unless_paused(is_held)))
+        Some((member.id, next.unless_paused(held.contains(&member.id))))
     };
     let removals: BTreeMap<MemberId, Next> = world.members().filter_map(next).collect();
 
@@ -173,8 +170,7 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     advance_ledger(world, &removals, &needed, &mut draft);
     rollout::roll(world, &mut draft);
 
-    let orders =
-        Orders { renew: renewal::review(world, &mut draft), ..orders(world, seen, lease, &plan, &removals) };
+    let orders = renewal::review(world, &mut draft, orders(world, seen, lease, &plan, &removals));
     let met = waits::unmet(world, &plan).is_empty();
     let quiet = draft.writes.is_empty() && draft.state == *world.state && orders == Orders::default();
     if met && quiet && !world.is_filling_newcomers() {
@@ -398,10 +394,7 @@ fn orders(
     let gone = strays(|stray| stray.standing == Standing::Retired);
     changes.extend((!gone.is_empty()).then_some(Change::Forget(gone)));
 
-    let at = |step| {
-        let due = removals.iter().filter(move |(_, next)| **next == step).map(|(member, _)| *member);
-        due.filter(|member| !world.state.held_leavers.contains(member))
-    };
+    let at = |step| removals.iter().filter(move |(_, next)| **next == step).map(|(member, _)| *member);
     let awaits_others = drain::is_about_to_end(world, seen);
     let requests = &world.cluster.requests;
     let drained_strays = strays(|stray| stray.standing == Standing::Excluded && stray.drained);

@@ -62,7 +62,7 @@ pub(crate) struct Shard<O: Operation> {
     awaits_backup_since: Option<Time>,
     roll_call: Option<Box<RollCall>>,
     /// The last member for which this process was ordered to be the source of a copy.
-    copied_to: Option<MemberId>,
+    copied_to: Option<spare::CopiedTo>,
     /// Requests that haven't run, in arrival order.
     held: VecDeque<Request<O>>,
     /// True of the first held request. It may be a long scan, so it runs again at a flush, and not at each arrival.
@@ -210,8 +210,8 @@ impl<O: Operation> Shard<O> {
         if record.proposed.is_none() {
             self.helping.logged = Default::default();
         }
-        self.copied_to =
-            record.copies.iter().find(|it| it.from == local.me).map(|it| it.to).or(self.copied_to);
+        let order = record.copies.iter().find(|it| it.from == local.me);
+        self.copied_to = order.map(|it| spare::CopiedTo::new(it.to)).or(self.copied_to);
         // The copy says nothing of this one if it replaced another, or may have been ended while this member was away.
         let has_stayed = record.is_settled() && record.copies.is_empty() && record.names(local.me);
         let active = |record: &ShardRecord| record.active.as_ref().map(|it| it.epoch.number);

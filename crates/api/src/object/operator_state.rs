@@ -77,7 +77,7 @@ pub struct OperatorState {
     /// Leavers are kept for their hold, as last announced in an event.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub holds_leavers: bool,
-    /// Drained leavers that have been held back. None is proved until its exclusion has been renewed.
+    /// Leavers that have been held back. None is proved until its exclusion has been renewed.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub held_leavers: BTreeSet<MemberId>,
     /// The orchestrator sets this, since it has clients' latency.

@@ -15,6 +15,7 @@
 //! | `room` | Which copies fit, and which writes are refused |
 //! | `proof` | Whether a leaver's data is safe elsewhere |
 //! | `recorder` | When commits are recorded |
+//! | `renewals` | When a wait voids what was read back |
 //! | `read_back` | What each member reads back for the proofs to come |
 //! | `clients` | Which gateway each client address belongs at |
 //! | `publisher` | What each member is told of the map, and when |
@@ -54,6 +55,7 @@ use crate::proposer::{Proposer, Sequel};
 use crate::publisher::Publisher;
 use crate::read_back::ReadBacks;
 use crate::recorder::Recorder;
+use crate::renewals::Renewals;
 use crate::room::Rooms;
 use crate::roster::Liveness;
 use crate::{Action, ClusterMap, Event, RequestId, SWEEP_INTERVAL, SessionId, Settings, recover};
@@ -93,6 +95,7 @@ pub struct Director {
     copies: Copies,
     rooms: Rooms,
     proofs: Proofs,
+    renewals: Renewals,
     comparer: Comparer,
     lull: Lull,
     read_backs: ReadBacks,
@@ -128,6 +131,7 @@ impl Director {
             copies: Copies::new(now, map.calm_micros),
             rooms: Rooms::default(),
             proofs: Proofs::new(seed),
+            renewals: Renewals::new(map),
             comparer: Comparer::default(),
             lull: Lull::default(),
             read_backs: ReadBacks::default(),
@@ -194,7 +198,7 @@ impl Director {
             self.start_copies(map);
             self.clients.review(self.facts.view(map), &mut self.proposer);
         }
-        self.proofs.advance(self.facts.view(map), &mut self.proposer, &mut self.actions);
+        self.proofs.advance(self.facts.view(map), &self.renewals, &mut self.proposer, &mut self.actions);
         for (id, confirmed) in self.pings.take_finished(self.facts.view(map), &mut self.actions) {
             self.actions.push(Action::Reply { id, reply: self.observe(map, Some(&confirmed)) });
         }
@@ -257,7 +261,9 @@ impl Director {
         }
         self.recorder.review(self.facts.view(map), &mut self.proposer, &mut self.actions);
         let review = self.copies.review(self.facts.view(map), &mut self.actions);
-        self.read_backs.review(self.facts.view(map), &self.copies, &mut self.actions);
+        let copy_rate = self.copies.traffic().copy_bytes_per_second;
+        self.renewals.review(self.facts.view(map), copy_rate, &mut self.proposer);
+        self.read_backs.review(self.facts.view(map), &self.copies, &self.renewals, &mut self.actions);
         self.comparer.review(self.facts.view(map), self.copies.transfers(), &mut self.actions);
         if review.barred_have_changed {
             self.planning.note_change();
@@ -348,7 +354,9 @@ impl Director {
                 return self.proposer.push_for(id, Step::SwitchedOff(members), AdminReply::Done);
             }
             AdminRequest::Change { fence, change: Change::ProveAndRetire(leavers) } => {
-                let Err(refusal) = self.proofs.begin(self.facts.view(map), id, fence, leavers, true) else {
+                let Err(refusal) =
+                    self.proofs.begin(self.facts.view(map), &mut self.renewals, id, fence, leavers, true)
+                else {
                     return;
                 };
                 AdminReply::Refused(refusal)
@@ -362,7 +370,9 @@ impl Director {
                 return self.proposer.push_for(id, step, AdminReply::Done);
             }
             AdminRequest::Prove { fence, leavers } => {
-                let Err(refusal) = self.proofs.begin(self.facts.view(map), id, fence, leavers, false) else {
+                let Err(refusal) =
+                    self.proofs.begin(self.facts.view(map), &mut self.renewals, id, fence, leavers, false)
+                else {
                     return;
                 };
                 AdminReply::Refused(refusal)

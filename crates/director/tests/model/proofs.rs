@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::ops::Deref;
+use std::time::Duration;
 
-use ebb_protocol::admin::{AdminReply, AdminRequest, Change};
+use ebb_protocol::admin::{AdminReply, AdminRequest, Change, Policy};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
@@ -65,23 +66,88 @@ fn damage_from_between_two_removals_is_found_before_the_second() {
     });
 }
 
+/// Whether damage from after a drained leaver's reading is still unknown when its proof passes.
+fn stays_damaged_after(wait: impl FnOnce(&mut Cluster, &BTreeSet<MemberId>)) -> bool {
+    let mut cluster = Cluster::new(&[2, 1, 1], 16, MIB);
+    let (leavers, member) = (cluster.pick(&[1]), cluster.in_zone('c')[0]);
+    let shard = held_by(&cluster, *leavers.first().unwrap())[0];
+    drain(&mut cluster, &leavers);
+    assert!(passes(&mut cluster, &leavers, |_| {}));
+    cluster.store(member).damage(shard);
+    wait(&mut cluster, &leavers);
+    let has_passed = (0..100).any(|_| {
+        cluster.run_for(millis(250));
+        passes(&mut cluster, &leavers, |_| {})
+    });
+    assert!(has_passed);
+    cluster.store(member).scrub();
+    cluster.store(member).has_holes(shard)
+}
+
+fn keep_asking(cluster: &mut Cluster, leavers: &BTreeSet<MemberId>, gap: Duration, times: usize) {
+    for _ in 0..times {
+        passes(cluster, leavers, |_| {});
+        cluster.run_for(gap);
+    }
+}
+
+#[test]
+fn replicas_are_read_once_while_the_proof_is_asked_for() {
+    assert!(stays_damaged_after(|cluster, leavers| keep_asking(cluster, leavers, millis(250), 80)));
+}
+
 #[test]
 fn damage_from_before_a_renewed_exclusion_is_found_before_the_proof() {
-    let stays_damaged = |renews: bool| {
-        let mut cluster = Cluster::new(&[2, 2, 1], 16, MIB);
-        let (leavers, member) = (cluster.pick(&[1]), cluster.in_zone('c')[0]);
-        let shard = held_by(&cluster, *leavers.first().unwrap())[0];
-        drain(&mut cluster, &leavers);
-        cluster.store(member).damage(shard);
-        if renews {
-            cluster.change(Change::RenewExclusions(leavers.clone()));
-        }
-        cluster.run_for(seconds(10));
-        assert!(passes(&mut cluster, &leavers, |_| {}));
-        cluster.store(member).scrub();
-        cluster.store(member).has_holes(shard)
-    };
-    assert_eq!([false, true].map(stays_damaged), [true, false]);
+    assert!(!stays_damaged_after(|cluster, leavers| {
+        cluster.change(Change::RenewExclusions(leavers.clone()));
+    }));
+}
+
+#[test]
+fn damage_from_a_time_when_nobody_asked_is_found_before_the_proof() {
+    assert!(!stays_damaged_after(|cluster, _| cluster.run_for(seconds(10))));
+}
+
+#[test]
+fn damage_from_the_wait_for_a_short_shard_is_found_before_the_proof() {
+    assert!(!stays_damaged_after(|cluster, leavers| {
+        let away = cluster.in_zone('b')[0];
+        cluster.kill(away);
+        keep_asking(cluster, leavers, millis(250), 40);
+        cluster.start(away);
+    }));
+}
+
+#[test]
+fn a_new_leader_trusts_no_reading_for_a_leaver_that_was_drained_before_its_time() {
+    assert!(!stays_damaged_after(|cluster, _| cluster.change_leader()));
+}
+
+#[test]
+fn an_operator_that_is_always_slow_needs_one_more_reading_and_not_one_for_each_request() {
+    assert!(stays_damaged_after(|cluster, leavers| {
+        let member = cluster.in_zone('c')[0];
+        keep_asking(cluster, leavers, seconds(8), 4);
+        (0..16).for_each(|shard| cluster.store(member).damage(ShardId(shard)));
+        keep_asking(cluster, leavers, seconds(8), 4);
+    }));
+}
+
+#[test]
+fn a_leaver_that_is_called_back_frees_no_copy_before_the_replicas_are_read_back() {
+    let mut cluster = Cluster::new(&[2, 1, 1], 16, MIB);
+    let (leavers, member) = (cluster.pick(&[1]), cluster.in_zone('c')[0]);
+    let leaver = *leavers.first().unwrap();
+    let held = held_by(&cluster, leaver);
+    drain(&mut cluster, &leavers);
+    held.iter().for_each(|shard| cluster.store(member).damage(*shard));
+    // The pause keeps the shards from moving back.
+    cluster.set_policy(Policy { paused: true, ..Policy::default() });
+    cluster.exclude(&BTreeSet::new());
+    cluster.run_for(seconds(20));
+    let freed = Vec::from_iter(held.into_iter().filter(|shard| !cluster.members[&leaver].holds(*shard)));
+    cluster.store(member).scrub();
+    assert!(!freed.is_empty() && freed.iter().all(|shard| !cluster.store(member).has_holes(*shard)));
 }
 
 #[test]

@@ -210,6 +210,18 @@ fn no_reading_from_before_the_end_of_a_hold_or_a_pause_counts() {
 }
 
 #[test]
+fn no_reading_from_before_the_end_of_a_pause_counts_after_a_lost_store() {
+    let mut model = held();
+    model.ask(pause(true));
+    model.ask(only_limits("hold: 0s"));
+    model.run_for(1);
+    model.restore_store(0);
+    model.run_for(20);
+    model.ask(pause(false));
+    assert_renewed_before_the_proof(model);
+}
+
+#[test]
 fn a_shrink_that_nothing_holds_reads_once() {
     let mut model = Model::cluster("members: 15");
     model.ask(limited(scale(10), "hold: 0s"));

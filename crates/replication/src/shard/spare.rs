@@ -2,7 +2,8 @@
 //!
 //! A record describes the last epoch, however old: after a restart it lists three full replicas until the dead are
 //! noticed. So each of them must say, after the question, that it is still that process and still has a sound copy.
-//! Nobody knows of damage in a file that nobody reads. So they first read theirs back, unless one was made from this copy.
+//! Nobody knows of damage in a file that nobody reads. So they first read theirs back, unless one has just been made from
+//! this copy.
 
 use std::collections::BTreeMap;
 
@@ -23,17 +24,31 @@ const FRESH: Time = Time::from_secs(3);
 const ASKING_GAP: Time = Time::from_secs(1);
 /// How long a replica that has moved away is kept, while a backup lacks some of its log.
 const KEPT_FOR_A_BACKUP: Time = Time::from_secs(30);
+/// How long a new replica passes for one that was read back.
+const JUST_COPIED: Time = Time::from_secs(5);
+
+#[derive(Clone, Copy)]
+pub(super) struct CopiedTo {
+    member: MemberId,
+    /// When this process first saw that member as a full replica.
+    joined: Option<Time>,
+}
+
+impl CopiedTo {
+    pub fn new(member: MemberId) -> Self {
+        Self { member, joined: None }
+    }
+}
 
 impl<O: Operation> Shard<O> {
     pub fn drop_if_unneeded<S: Store>(&mut self, local: &mut Local<S, O::Reply>) {
         let (has_copy, has_fragments) = (self.has_spare_copy(local), self.has_spare_fragments(local));
-        let earlier = self.roll_call.take();
+        let (earlier, was_copied) = (self.roll_call.take(), self.was_just_copied(local));
         let Some(active) = self.record.active.as_ref().filter(|_| has_copy || has_fragments) else { return };
         let term = Term { shard: self.id, epoch: active.epoch.number };
+        let reads_back = has_copy && local.is_full(self.id) && !was_copied;
         let mut roll_call =
             earlier.filter(|it| it.term == term).unwrap_or_else(|| Box::new(RollCall::new(term)));
-        let was_copied = self.copied_to.is_some_and(|to| active.epoch.replica(to).is_some());
-        let reads_back = has_copy && local.is_full(self.id) && !was_copied;
         if Guard::FencedDrop.holds() && !roll_call.is_complete(local, active, reads_back) {
             self.roll_call = Some(roll_call);
             return;
@@ -45,6 +60,16 @@ impl<O: Operation> Shard<O> {
             local.store.discard(self.id);
             (self.role, self.copying) = (Role::Bystander, Copying::new(self.id));
         }
+    }
+
+    /// Whether a replica was made from this copy a moment ago. A leaver's never counts, since a leaver is kept for a wait.
+    fn was_just_copied<S: Store>(&mut self, local: &Local<S, O::Reply>) -> bool {
+        self.copied_to.take_if(|_| local.routing.peer(local.me).is_some_and(|me| me.leaving));
+        let both = self.copied_to.as_mut().zip(self.record.active.as_ref());
+        both.is_some_and(|(copied, active)| {
+            active.epoch.replica(copied.member).is_some_and(|it| it.full)
+                && local.since(*copied.joined.get_or_insert(local.now)) <= JUST_COPIED
+        })
     }
 
     /// The leader then sends no more records unasked, and replicas ignore a roll call from an earlier epoch.

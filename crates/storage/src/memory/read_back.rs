@@ -39,7 +39,8 @@ impl MemoryStore {
     }
 
     pub(super) fn has_read_back(&mut self, shard: ShardId, exclusion: Exclusion) -> bool {
-        self.read_back.hear_of(exclusion);
+        let (epoch, asked) = (self.state(shard).log.last().epoch, self.read_back.tick());
+        let exclusion = self.read_back.passes.hear_request(shard, epoch, exclusion, asked);
         let began = self.read_back.tick();
         if self.read_back.passes.counts(&shard, exclusion, began) {
             return true;

@@ -250,9 +250,9 @@ impl DiskStore {
     pub(super) fn has_read_back(&mut self, shard: ShardId, exclusion: Exclusion) -> bool {
         self.note_failed_readings();
         let (read_back, now) = (&mut self.read_back, now());
-        read_back.passes.hear_of(exclusion, now);
         let (incarnation, epoch) =
             self.replicas.get(&shard).map_or((0, 0), |it| (it.incarnation, it.state.log.last().epoch));
+        let exclusion = read_back.passes.hear_request(shard, epoch, exclusion, now);
         let request = FirstRequest { at: now, last_segment: self.synced_segment };
         let asked =
             read_back.first_asked.entry(Request { shard, exclusion, incarnation, epoch }).or_insert(request);
