@@ -1,26 +1,28 @@
 //! One connection's part in seeing that no watch is lost unnoticed: it makes its own known, and asks about others'.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
 use ebb_resp::{KeyState, Request, Step};
+use serde::{Deserialize, Serialize};
 
 use super::arrival::digest;
 use super::watching::{LEFT_BEHIND, RedirectedWatches, slot_of};
 use super::{Backend, Connection, Socket};
 use crate::forward::Tag;
 use crate::moves::{
-    Attempt, Caller, Cleared, Ending, Inquired, Moves, NotedSlot, OpenWatch, QUORUM_WITHIN, Refusal,
+    Attempt, Caller, Cleared, Ending, Inquired, Moves, NotedSlot, OpenWatch, QUORUM_WITHIN, Refusal, Watcher,
 };
 use crate::ranking::Source;
 
 const MAY_BE_RESENT: &[u8] =
     b"-UNCERTAIN this client may have left a watch on another connection, where this transaction may have run; it was not run here\r\n";
 const UNNOTED: &[u8] =
-    b"-UNCERTAIN not run: too few other gateways answer to keep a note of this watch; start again from WATCH\r\n";
+    b"-UNCERTAIN not run: too few gateways have saved a note of this watch; start again from WATCH\r\n";
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 /// For a reply that the socket has taken.
 const TO_ARRIVE: Duration = Duration::from_secs(2);
@@ -31,6 +33,10 @@ pub(super) struct Watching {
     /// By their slots. A pool's connection takes its watch nowhere, so no move reports that.
     open: BTreeMap<u16, (NotedSlot, Option<OpenWatch>)>,
     ended: Option<Ended>,
+    /// From its first watch on. Inquiries poll its socket by this.
+    watcher: Option<Arc<Watcher>>,
+    /// What the gateway's predecessor or successor has to know of its watches.
+    pub passed: Option<Box<PassedWatches>>,
     /// The replies before this one are to watches that have ended.
     open_from: Tag,
     /// Empty replies, each of which holds back that of a `WATCH` until its note is spread. It fails if that takes until then.
@@ -62,7 +68,40 @@ struct Ended {
     sent_at: Option<Time>,
 }
 
+/// What a connection takes to the gateway's successor, beside the open watches in its session.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(super) struct PassedWatches {
+    /// To be given once the successor has spread its own notes.
+    receipt: Option<u64>,
+    ended_slots: Vec<u16>,
+    ended_transactions: VecDeque<(u16, u64)>,
+}
+
 impl<S: Socket> Connection<S> {
+    fn become_a_watcher(&mut self) {
+        self.watching.watcher.get_or_insert_with(|| Watcher::new(self.socket.poller()));
+    }
+
+    /// Due just before a `WATCH` starts.
+    pub(super) fn begin_watch(&mut self, slot: u16, backend: &mut impl Backend, now: Time) {
+        self.become_a_watcher();
+        let source = backend.source();
+        let noted = backend.moves(|moves, now| self.add_watch(slot, source, moves, now));
+        self.watching.ended.take_if(|ended| ended.sent_at.is_some());
+        if !noted.is_spread() {
+            self.watching.unspread.push_back((self.replies.reserve(0, false), noted, now + QUORUM_WITHIN));
+        }
+    }
+
+    /// Due after [`Self::restore`].
+    pub fn restore_watches(&mut self, source: Source, moves: &mut Moves, now: Time) {
+        if self.session.is_watching() || self.watching.passed.is_some() {
+            self.become_a_watcher();
+            self.note_inherited_watches(source, moves, now);
+        }
+    }
+
     /// Due after each command is parsed.
     pub(super) fn end_watches(&mut self, step: Option<&Step>, backend: &mut impl Backend) {
         self.end_redirected_watches(step);
@@ -83,10 +122,12 @@ impl<S> Connection<S> {
     fn add_watch(&mut self, slot: u16, source: Source, moves: &mut Moves, now: Time) -> NotedSlot {
         let (callers, may_move) = (self.callers(source), !self.current_library().is_pooled);
         let has_no_map = self.session.is_proxied() || !self.is_a_library();
+        self.watching.watcher.iter().for_each(|it| it.set_may_be_done_sending(false));
+        let watcher = self.watching.watcher();
         let (noted, _) = self.watching.open.entry(slot).or_insert_with(|| {
             let reported = may_move.then(|| moves.watches.begin(callers[0], slot, has_no_map, now));
             let kept = self.watching.ended.as_ref().and_then(|ended| ended.slots.get(&slot).cloned());
-            (kept.unwrap_or_else(|| moves.notes.add(callers, slot, now)), reported)
+            (kept.unwrap_or_else(|| moves.notes.add(callers, slot, watcher, now)), reported)
         });
         if self.departure.is_some() {
             moves.watches.hurry(now);
@@ -94,21 +135,41 @@ impl<S> Connection<S> {
         noted.clone()
     }
 
-    /// Due just before a `WATCH` starts.
-    pub(super) fn begin_watch(&mut self, slot: u16, backend: &mut impl Backend, now: Time) {
-        let source = backend.source();
-        let noted = backend.moves(|moves, now| self.add_watch(slot, source, moves, now));
-        self.watching.ended.take_if(|ended| ended.sent_at.is_some());
-        if !noted.is_spread() {
-            self.watching.unspread.push_back((self.replies.reserve(0, false), noted, now + QUORUM_WITHIN));
+    /// Due before [`Self::into_parts`].
+    pub fn pass_watches_on(&mut self, source: Source, moves: &mut Moves, now: Time) {
+        self.watching.watcher = None;
+        if self.has_watches() {
+            let ended =
+                self.watching.ended.take().map(|it| (it.slots.into_keys().collect(), it.transactions));
+            let (ended_slots, ended_transactions): (Vec<u16>, _) = ended.unwrap_or_default();
+            let slots = self.watching.open.keys().chain(&ended_slots).copied().collect();
+            let receipt = moves.notes.pass_on(self.callers(source), slots, now);
+            self.watching.passed = Some(Box::new(PassedWatches { receipt, ended_slots, ended_transactions }));
         }
     }
 
-    /// Due after [`Self::restore`].
-    pub fn restore_watches(&mut self, source: Source, moves: &mut Moves, now: Time) {
+    pub(super) fn note_inherited_watches(&mut self, source: Source, moves: &mut Moves, now: Time) {
+        let PassedWatches { receipt, ended_slots, ended_transactions: transactions } =
+            *self.watching.passed.take().unwrap_or_default();
+        let (callers, watcher) = (self.callers(source), self.watching.watcher());
+        let note = |slot| (slot, moves.notes.add(callers, slot, watcher.clone(), now));
+        let slots = BTreeMap::from_iter(ended_slots.into_iter().map(note));
+        let mut noted = Vec::from_iter(slots.values().cloned());
+        if !slots.is_empty() {
+            // Its reply is in the output, unless the transaction has yet to start.
+            let reply = self.replies.next_tag();
+            if self.deferred.is_none() {
+                let stand_in = self.replies.reserve(0, false);
+                self.replies.fill(stand_in, Bytes::new());
+            }
+            self.watching.ended = Some(Ended { slots, transactions, reply, sent_at: None });
+        }
         self.watching.is_inherited = self.session.is_watching();
         for slot in Vec::from_iter(self.session.watched_slots()) {
-            self.add_watch(slot, source, moves, now);
+            noted.push(self.add_watch(slot, source, moves, now));
+        }
+        if let Some(receipt) = receipt {
+            moves.notes.take_on(receipt, noted, now);
         }
     }
 
@@ -126,6 +187,7 @@ impl<S> Connection<S> {
             reported.into_iter().for_each(|watch| backend.moves(|moves, now| moves.watches.end(watch, now)));
             slots.insert(slot, noted);
         }
+        self.watching.watcher.iter().for_each(|it| it.set_may_be_done_sending(!self.is_a_library()));
         let reply = self.replies.next_tag();
         self.watching.open_from = reply;
         self.watching.ended = Some(Ended { slots, transactions, reply, sent_at: None });
@@ -232,8 +294,9 @@ impl<S> Connection<S> {
     /// Whether the other gateways have said what they know of the transaction's client.
     pub(super) fn has_inquired(&mut self, transaction: &Request, backend: &mut impl Backend) -> bool {
         let subject = (self.callers(backend.source()), slot_of(transaction));
-        self.watching.is_inherited
-            || backend.moves(|moves, now| moves.has_inquired(subject, &mut self.watching.inquired, now))
+        let (watcher, Watching { is_inherited, inquired, .. }) =
+            (self.watching.watcher(), &mut self.watching);
+        *is_inherited || backend.moves(|moves, now| moves.has_inquired(subject, (inquired, &watcher), now))
     }
 
     /// Due once, just before the transaction would start. Returns the watches that it must take over, or its error.
@@ -269,6 +332,10 @@ impl<S> Connection<S> {
 }
 
 impl Watching {
+    fn watcher(&self) -> Weak<Watcher> {
+        self.watcher.as_ref().map(Arc::downgrade).unwrap_or_default()
+    }
+
     pub fn has_had_a_transaction(&self) -> bool {
         self.inquired[1].has_asked()
     }

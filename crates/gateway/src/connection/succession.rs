@@ -15,11 +15,12 @@ use serde::{Deserialize, Serialize};
 use super::gate::Deferred;
 use super::greeting::Greeting;
 use super::library::Library;
-use super::lost_watches::Watching;
+use super::lost_watches::{PassedWatches, Watching};
 use super::replies::NO_ROOM;
 use super::watching::RedirectedWatches;
 use super::{Connection, PAUSE};
-use crate::moves::Introduction;
+use crate::moves::{Introduction, Moves};
+use crate::ranking::Source;
 
 /// It is sent as JSON, so that either gateway may have a field that the other lacks.
 #[derive(Default, Serialize, Deserialize)]
@@ -56,6 +57,11 @@ pub struct Snapshot {
     pub(crate) served_at: Option<Duration>,
     redirected_watches: RedirectedWatches,
     is_strandable: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    watches: Option<Box<PassedWatches>>,
+    /// A socket that is reset on its way no longer says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) source: Option<Source>,
     #[serde(skip)]
     unparsed: Bytes,
     #[serde(skip)]
@@ -74,6 +80,15 @@ impl Snapshot {
         let frame = frame::decode::<(String, _, _)>(bytes).map_err(io::Error::other)?;
         let ((json, unparsed, unsent), _) = frame.ok_or(io::ErrorKind::UnexpectedEof)?;
         Ok(Self { unparsed, unsent, ..serde_json::from_str(&json)? })
+    }
+
+    /// For a connection that the successor can't take, and has closed.
+    pub(crate) fn lose_watches(self, source: Source, moves: &mut Moves, now: Time) {
+        let mut connection = Connection::new((), 0, now);
+        connection.restore(self, now);
+        connection.note_inherited_watches(source, moves, now);
+        connection.has_left = true;
+        connection.lose_watches(source, true, moves, now);
     }
 }
 
@@ -141,6 +156,8 @@ impl<S> Connection<S> {
             has_stood_still: self.has_stood_still,
             served_at: None,
             redirected_watches: std::mem::take(&mut self.watching.redirected),
+            watches: self.watching.passed.take(),
+            source: None,
             session: self.session,
             awaited_greeting: is_greeted.then(|| self.greeting.is_awaited()),
             has_sent_a_write: self.has_sent_a_write,
@@ -164,7 +181,7 @@ impl<S> Connection<S> {
         (self.session, self.watching) =
             (snapshot.session, Watching::inherited(snapshot.has_had_a_transaction));
         self.has_stood_still |= snapshot.has_stood_still;
-        self.watching.redirected = snapshot.redirected_watches;
+        (self.watching.redirected, self.watching.passed) = (snapshot.redirected_watches, snapshot.watches);
         self.greeting = match snapshot.awaited_greeting {
             Some(true) => Greeting::Awaited,
             Some(false) => Greeting::Pipelined,

@@ -10,7 +10,7 @@ use ebb_resp::{Inspection, Request, Server, Session};
 
 use super::greeting::KeptReplies;
 use crate::forward::{Patience, Submission, Tag};
-use crate::moves::Moves;
+use crate::moves::{Moves, Poller};
 use crate::ranking::Source;
 
 /// A stream of bytes that never blocks.
@@ -21,6 +21,8 @@ pub trait Socket: Read + Write {
     fn segment_bytes(&self) -> io::Result<usize>;
     /// Its client can still send. Whatever is written from now on is dropped.
     fn end_stream(&mut self) -> io::Result<()>;
+    /// The socket stays open until the result is dropped too.
+    fn poller(&self) -> Poller;
 }
 
 /// A cluster's map and forwarder, as one connection uses them. Replies come back by their tags, through

@@ -1,6 +1,7 @@
 //! Whether a transaction may start, going by all that is known of lost [watches](super::watches) and their [notes](super::notes).
 
 use std::collections::BTreeSet;
+use std::sync::Weak;
 use std::time::Duration;
 
 use ebb_protocol::Time;
@@ -8,7 +9,7 @@ use ebb_protocol::guard::Guard;
 use ebb_resp::KeyState;
 
 use super::notes::Findings;
-use super::{Attempt, Caller, Cleared, Inquired, Moves};
+use super::{Attempt, Caller, Cleared, Inquired, Moves, Watcher};
 use crate::forward::LONGEST_LIFETIME;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,13 +24,13 @@ impl Moves {
     pub(crate) fn has_inquired(
         &mut self,
         (callers, slot): ([Caller; 2], Option<u16>),
-        inquired: &mut [Inquired; 2],
+        (inquired, watcher): (&mut [Inquired; 2], &Weak<Watcher>),
         now: Time,
     ) -> bool {
         [0, 1].map(|it| {
             self.notes.has_inquired(
                 (callers[it], slot),
-                &mut inquired[it],
+                (&mut inquired[it], watcher),
                 &self.ranking.gateways.hashed,
                 now,
             )

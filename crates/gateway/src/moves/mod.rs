@@ -44,7 +44,10 @@ pub(crate) use self::lost_watches::Refusal;
 pub(crate) use self::missed_replies::MOST_MISSED;
 use self::missed_replies::MissedReplies;
 use self::notes::Notes;
-pub(crate) use self::notes::{Author, Ending, Inquired, Note, NoteMessage, NotedSlot, QUORUM_WITHIN};
+pub(crate) use self::notes::{
+    Author, Ending, Exchange, Inquired, Note, NoteMessage, NotedSlot, QUORUM_WITHIN, Watcher,
+};
+pub use self::notes::{Poller, SocketState};
 use self::pilots::Pilots;
 pub(crate) use self::pilots::{Match, PilotIs, PilotRun, Route, Series, TO_FOLLOW_SURELY};
 pub use self::predecessors::FREEZE;
@@ -60,7 +63,7 @@ use self::tickets::Tickets;
 pub(crate) use self::tickets::{Admission, Entrant, KEPT_FOR as TICKETS_KEPT_FOR, Loan, Way};
 use self::watches::Watches;
 pub(crate) use self::watches::{Cleared, OpenWatch, REMEMBERED_FOR};
-use crate::ranking::{Homes, Source};
+use crate::ranking::{Candidate, Homes, Ranking, Source};
 
 /// While requests wait.
 const STEP: Duration = Duration::from_millis(1);
@@ -109,7 +112,7 @@ pub struct Moves {
     /// This gateway is losing its clients because it is isolated or slow.
     pub is_cut_off: bool,
     /// Another process has some of this gateway's connections, so no barrier is passed. Its asker repeats it.
-    pub(crate) is_divided: bool,
+    is_divided: bool,
 }
 
 /// What is to be done now. The barriers are for this gateway's connections.
@@ -153,6 +156,23 @@ impl Moves {
             is_cut_off: false,
             is_divided: false,
         }
+    }
+
+    /// For a gateway on an application's machine. Every client belongs there, whatever the cluster's map says.
+    pub fn local(myself: SocketAddr, first_number: u32, features: Features) -> Self {
+        let mut moves = Self::new(myself, false, first_number, features);
+        let only = Candidate { member: ebb_net::GATEWAY, gateway: myself, zone: None, is_leaving: false };
+        moves.ranking = Ranking { candidates: vec![only], endpoint: None }.into();
+        moves
+    }
+
+    pub(crate) fn is_divided(&self) -> bool {
+        self.is_divided
+    }
+
+    pub(crate) fn set_divided(&mut self, is_divided: bool) {
+        self.is_divided = is_divided;
+        self.notes.set_divided(is_divided);
     }
 
     pub fn set_ranking(&mut self, homes: impl Into<Homes>, alive: BTreeSet<SocketAddr>, now: Time) {
@@ -494,7 +514,7 @@ impl Moves {
         }
         let mut letters = self.prepare(letters, now);
         letters.extend(self.report_watches(now));
-        let notes = self.notes.step(&self.ranking.gateways.hashed, now).into_iter();
+        let notes = self.notes.step(&self.ranking.gateways.hashed, &self.watches, now).into_iter();
         letters.extend(notes.map(|(to, message)| Letter { from, to, message: Message::Notes(message) }));
         let is_asked = std::mem::take(&mut self.is_asked_to_spread) | self.barriers.has_held_one_up(now);
         let must_spread = self.may_begin_a_spread() && (std::mem::take(&mut self.is_to_hand_on) || is_asked);

@@ -2,14 +2,17 @@
 //!
 //! Before `WATCH` is answered, its gateway puts a [`Note`] of the caller's watched slots on its own disk, and on those of three
 //! [holders] that are chosen by the caller's address. Before a connection's first transaction, any gateway asks those three,
-//! and then the author of each note. A living author reports the watches that it has lost. If it doesn't answer, all are lost.
+//! and then the author of each note. A note stands until its author [vouches](vouching) for the connection, or its
+//! [successor](division) has taken that. If the author doesn't answer, all its watches are lost.
 //!
 //! A client may return from another address, so each watch is noted for [its user](Caller::anywhere) too.
 
 mod closed;
+mod division;
 mod holders;
 mod inquiry;
 mod spreading;
+mod vouching;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,15 +22,19 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use ebb_protocol::Time;
-use ebb_protocol::format::{Feature, Features};
+use ebb_protocol::format::Features;
 use ebb_resp::KeyState;
 use serde::{Deserialize, Serialize};
 
 use self::closed::{ClosedWatches, LeftKeys};
+use self::division::Division;
+pub use self::division::Exchange;
 use self::holders::{Quorum, Rankings};
 pub(super) use self::inquiry::Findings;
 pub use self::inquiry::Inquired;
 use self::spreading::Spreading;
+use self::vouching::{Asker, RollCall};
+pub use self::vouching::{Poller, SocketState, Watcher};
 use super::letter::Caller;
 use super::watches::{REMEMBERED_FOR, WatchReport, Watches};
 use crate::ranking::Ranking;
@@ -38,8 +45,8 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 pub const QUORUM_WITHIN: Duration = Duration::from_millis(1400);
 /// Nothing waits for a silent gateway, unless it was last tried this long ago.
 const SILENCE_LASTS: Duration = Duration::from_secs(5);
-/// A holder whose disk takes longer answers all the same, or it would pass for dead.
-const SAVE_WITHIN: Duration = Duration::from_millis(250);
+/// A holder's save may have failed by then. If it is only slow, the next is queued behind it.
+const SAVE_AGAIN_AFTER: Duration = Duration::from_millis(125);
 const ANSWERS_LAST: Duration = Duration::from_secs(5);
 const PRUNE_EVERY: Duration = Duration::from_millis(200);
 /// For gateways that have restarted, or missed a letter.
@@ -71,7 +78,7 @@ pub struct Note {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NoteMessage {
-    /// One that a gateway sends to itself has all the notes that it knows, and is to be saved before it is received.
+    /// One that a gateway sends to itself has all the notes that it knows, and is received only once it has been saved.
     /// Another's with no notes says that it has left the ranking, and that the present holders have all that it held.
     Keep {
         number: u64,
@@ -119,9 +126,18 @@ pub struct Loss {
 #[derive(Clone, Default)]
 pub struct NotedSlot(Arc<AtomicU8>);
 
+/// One connection's, of one slot.
+#[derive(Clone)]
+struct Watch {
+    number: u64,
+    slot: u16,
+    noted: Weak<AtomicU8>,
+    watcher: Weak<Watcher>,
+}
+
 #[derive(Default)]
 struct Own {
-    slots: Vec<(u16, Weak<AtomicU8>)>,
+    watches: Vec<Watch>,
     /// With when each is forgotten.
     lost: Vec<(Loss, Time)>,
     version: u64,
@@ -135,6 +151,8 @@ struct Kept {
     until: Time,
     /// When its author last answered an inquiry.
     alive_at: Time,
+    /// Its author's file has had this version.
+    was_loaded: bool,
 }
 
 /// Letters with one number, and their answers.
@@ -144,8 +162,11 @@ struct Round {
     /// Until when each is waited for.
     asked: BTreeMap<SocketAddr, Time>,
     answered: BTreeSet<Author>,
-    losses: Vec<Loss>,
+    /// By their numbers.
+    losses: BTreeMap<u64, Loss>,
     left_keys: LeftKeys,
+    is_an_inquiry: bool,
+    awaits_a_roll_call: bool,
 }
 
 /// A [`NoteMessage::Keep`] that waits for the disk.
@@ -171,8 +192,11 @@ pub struct Notes {
     /// The number under which others' notes are being saved, and when that is given up.
     saving: Option<(u64, Time)>,
     unacknowledged: Vec<Unacknowledged>,
-    /// When the first and the last unanswered letter went to each gateway.
-    unanswered: BTreeMap<SocketAddr, (Time, Time)>,
+    /// When the first and the last unanswered letter went to each gateway. Inquiries are apart, marked by `true`, since
+    /// one with a full disk still answers those.
+    unanswered: BTreeMap<(SocketAddr, bool), (Time, Time)>,
+    roll_calls: Vec<RollCall>,
+    division: Division,
     outbox: Vec<(SocketAddr, NoteMessage)>,
     repeat_at: Time,
     pub(super) due: Option<Time>,
@@ -190,15 +214,14 @@ impl NotedSlot {
 }
 
 impl Round {
+    /// A gateway needn't ask itself. But it holds a note only once it has saved that, as any other does.
     fn meets(&self, quorum: &Quorum, me: Author) -> bool {
-        quorum.is_met(|it| *it == me.gateway || self.answered.iter().any(|author| author.gateway == *it))
+        let has_answered = |gateway| self.answered.iter().any(|author| author.gateway == gateway);
+        quorum.is_met(|it| self.is_an_inquiry && *it == me.gateway || has_answered(*it))
     }
 
-    /// Until when it waits for a quorum that it lacks.
-    fn awaits(&self, quorum: &Quorum, me: Author, now: Time) -> Option<Time> {
-        let may_answer = |it| self.asked.get(it).is_some_and(|until| !until.is_zero());
-        let is_open = !self.meets(quorum, me) && quorum.among.iter().any(may_answer);
-        Some(self.began + QUORUM_WITHIN).filter(|until| is_open && now < *until)
+    fn add(&mut self, losses: impl IntoIterator<Item = Loss>) {
+        self.losses.extend(losses.into_iter().map(|loss| (loss.number, loss)));
     }
 }
 
@@ -227,6 +250,9 @@ impl Kept {
 }
 
 impl Ending {
+    /// Of a watch for which nobody vouches.
+    const UNKNOWN: Self = Self::Cut { is_behind_exec: true };
+
     fn is_cut(self) -> bool {
         matches!(self, Self::Cut { .. })
     }
@@ -238,7 +264,7 @@ impl Ending {
 
 impl Own {
     fn count(&self) -> usize {
-        self.slots.len() + self.lost.len()
+        self.watches.len() + self.lost.len()
     }
 
     fn prune(&mut self, now: Time) {
@@ -248,7 +274,7 @@ impl Own {
             self.lost.select_nth_unstable_by_key(MOST_LOSSES, |(_, until)| Reverse(*until));
             self.lost.truncate(MOST_LOSSES);
         }
-        self.slots.retain(|(_, users)| users.strong_count() > 0);
+        self.watches.retain(|watch| watch.noted.strong_count() > 0);
         self.has_changed |= self.count() < before;
     }
 
@@ -256,7 +282,7 @@ impl Own {
         let mut counts = BTreeMap::new();
         let (cut, finished): (Vec<Loss>, _) =
             self.lost.iter().map(|(loss, _)| *loss).partition(|it| it.ending.is_cut());
-        let slots = self.slots.iter().map(|(slot, _)| *slot).chain(cut.iter().map(|loss| loss.slot));
+        let slots = self.watches.iter().map(|watch| watch.slot).chain(cut.iter().map(|loss| loss.slot));
         slots.for_each(|slot| *counts.entry(slot).or_default() += 1);
         Note { caller, author, version: self.version, slots: counts, finished, age: Duration::ZERO }
     }
@@ -279,6 +305,8 @@ impl Notes {
             saving: None,
             unacknowledged: Vec::new(),
             unanswered,
+            roll_calls: Vec::new(),
+            division: Division::default(),
             outbox,
             repeat_at: Time::ZERO,
             due: None,
@@ -291,16 +319,21 @@ impl Notes {
         own
     }
 
-    pub fn add(&mut self, callers: [Caller; 2], slot: u16, now: Time) -> NotedSlot {
+    fn take_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    pub fn add(&mut self, callers: [Caller; 2], slot: u16, watcher: Weak<Watcher>, now: Time) -> NotedSlot {
         let noted = NotedSlot::default();
-        callers.into_iter().for_each(|it| self.change(it, now).slots.push((slot, Arc::downgrade(&noted.0))));
+        let watch = Watch { number: self.take_number(), slot, noted: Arc::downgrade(&noted.0), watcher };
+        callers.into_iter().for_each(|it| self.change(it, now).watches.push(watch.clone()));
         noted
     }
 
     /// Has others ask about the slot, for as long as its client may return.
     pub fn add_lost(&mut self, callers: [Caller; 2], slot: u16, ending: Ending, now: Time) {
-        self.last_number += 1;
-        let (loss, is_cut) = (Loss { number: self.last_number, slot, ending }, ending.is_cut());
+        let (loss, is_cut) = (Loss { number: self.take_number(), slot, ending }, ending.is_cut());
         let until = now + if is_cut { REMEMBERED_FOR } else { RETURNED_WITHIN };
         for caller in callers.into_iter().filter(|it| is_cut || it.is_anywhere()) {
             self.change(caller, now).lost.push((loss, until));
@@ -320,15 +353,18 @@ impl Notes {
         lost.map(|(loss, _)| *loss).filter(|loss| slot.is_none_or(|slot| slot == loss.slot)).collect()
     }
 
-    /// Takes what another process of this gateway has saved, which includes all of its own notes.
+    /// Takes what another process of this gateway has saved, which includes all of its own notes. One that was there
+    /// before has ended. Any other may be newer than the file.
     pub fn load(&mut self, author: Author, notes: Vec<Note>, now: Time) {
-        let callers =
-            BTreeSet::from_iter(notes.iter().filter(|note| note.author == author).map(|note| note.caller));
-        let ended = self.kept.iter_mut().filter(|(caller, _)| !callers.contains(caller));
-        for Kept { note, .. } in ended.filter_map(|(_, kept)| kept.get_mut(&author)) {
-            (note.version, note.slots, note.finished) = (note.version + 1, BTreeMap::new(), Vec::new());
-        }
+        let own = notes.iter().filter(|note| note.author == author);
+        let versions = BTreeMap::from_iter(own.map(|note| (note.caller, note.version)));
         self.keep(notes, now);
+        for Kept { note, was_loaded, .. } in self.kept.values_mut().filter_map(|it| it.get_mut(&author)) {
+            let version = versions.get(&note.caller);
+            if std::mem::replace(was_loaded, version == Some(&note.version)) && version.is_none() {
+                (note.version, note.slots, note.finished) = (note.version + 1, BTreeMap::new(), Vec::new());
+            }
+        }
     }
 
     fn keep(&mut self, notes: Vec<Note>, now: Time) {
@@ -337,8 +373,10 @@ impl Notes {
                 (self.kept.entry(note.caller).or_default(), now + REMEMBERED_FOR.saturating_sub(note.age));
             if kept.get(&note.author).is_none_or(|old| (old.note.version, old.until) < (note.version, until))
             {
-                let alive_at = kept.get(&note.author).map_or(Time::ZERO, |old| old.alive_at);
-                kept.insert(note.author, Kept { note, until, alive_at });
+                let old = kept.get(&note.author);
+                let alive_at = old.map_or(Time::ZERO, |old| old.alive_at);
+                let was_loaded = old.is_some_and(|old| old.was_loaded && old.note.version == note.version);
+                kept.insert(note.author, Kept { note, until, alive_at, was_loaded });
             }
             self.due.get_or_insert(now + REPEAT_EVERY);
         }
@@ -353,12 +391,13 @@ impl Notes {
         self.own.values_mut().for_each(|own| own.prune(now));
         let is_settled = self.spreading.is_none() && self.own.values().all(|own| !own.has_changed);
         self.due = if is_settled { self.due } else { Some(now) };
-        is_settled
+        is_settled && !self.division.awaits_receipts(now)
     }
 
     /// The gateway has a whole map, so its ranking has all the holders that there are.
     pub fn note_map(&mut self) {
         self.rankings.has_had_a_map = true;
+        self.due = self.due.map(|_| Time::ZERO);
     }
 
     pub(super) fn set_others(&mut self, gateways: &BTreeSet<SocketAddr>) {
@@ -370,16 +409,16 @@ impl Notes {
     }
 
     pub(super) fn note_death(&mut self, gateway: SocketAddr) {
-        self.unanswered.remove(&gateway);
+        self.unanswered.retain(|(other, _), _| *other != gateway);
         self.rounds.values_mut().filter_map(|it| it.asked.get_mut(&gateway)).for_each(|it| *it = Time::ZERO);
         self.due = self.due.map(|_| Time::ZERO);
     }
 
-    fn begin_round(&mut self, now: Time) -> u64 {
-        self.last_number += 1;
-        self.rounds.insert(self.last_number, Round { began: now, ..Round::default() });
+    fn begin_round(&mut self, is_an_inquiry: bool, now: Time) -> u64 {
+        let number = self.take_number();
+        self.rounds.insert(number, Round { began: now, is_an_inquiry, ..Round::default() });
         self.due = Some(now);
-        self.last_number
+        number
     }
 
     /// Does nothing if the round has had a letter for that gateway.
@@ -387,9 +426,10 @@ impl Notes {
         let Some(round) = self.rounds.get_mut(&round).filter(|it| !it.asked.contains_key(&to)) else {
             return;
         };
-        let silent = self.unanswered.get(&to).filter(|(_, last)| now < *last + SILENCE_LASTS);
+        let key = (to, round.is_an_inquiry);
+        let silent = self.unanswered.get(&key).filter(|(_, last)| now < *last + SILENCE_LASTS);
         let first = silent.map_or(now, |(first, _)| *first);
-        self.unanswered.insert(to, (first, now));
+        self.unanswered.insert(key, (first, now));
         round.asked.insert(to, if now < first + ANSWER_WITHIN { now + ANSWER_WITHIN } else { now });
         self.outbox.push((to, message));
         self.due = Some(now);
@@ -399,6 +439,14 @@ impl Notes {
         self.rounds.get(&round)?.asked.values().copied().max().filter(|until| now < *until)
     }
 
+    /// Until when the round waits for a quorum that it lacks, or for the holders to be known.
+    fn awaits(&self, round: &Round, quorum: &Quorum, now: Time) -> Option<Time> {
+        let may_answer = |it| round.asked.get(it).is_some_and(|until| !until.is_zero());
+        let may_be_met = quorum.among.iter().any(may_answer) || !self.rankings.has_had_a_map;
+        let is_open = may_be_met && !round.meets(quorum, self.me);
+        Some(round.began + QUORUM_WITHIN).filter(|until| is_open && now < *until)
+    }
+
     pub(super) fn receive(
         &mut self,
         from: SocketAddr,
@@ -406,58 +454,53 @@ impl Notes {
         watches: &mut Watches,
         now: Time,
     ) {
-        let (number, notes, reports, losses) = match message {
+        match message {
+            NoteMessage::Keep { number, .. } if from == self.me.gateway => {
+                self.saving.take_if(|(saving, _)| *saving <= number);
+                let saved = Vec::from_iter(self.unacknowledged.extract_if(.., |it| it.saved_after < number));
+                saved.into_iter().for_each(|it| self.acknowledge(it.from, it.number));
+                self.note_answer(self.me, number);
+            }
+            NoteMessage::Keep { notes, .. } if notes.is_empty() => self.rankings.note_passed_on(from),
             NoteMessage::Keep { number, notes } => {
-                if from == self.me.gateway {
-                    self.saving.take_if(|(saving, _)| *saving <= number);
-                    self.unacknowledged
-                        .iter_mut()
-                        .filter(|it| it.saved_after < number)
-                        .for_each(|it| it.until = now);
-                    (number, Vec::new(), Vec::new(), Vec::new())
-                } else if notes.is_empty() {
-                    return self.rankings.note_passed_on(from);
-                } else {
-                    self.keep(notes, now);
-                    let (saved_after, until) = (self.last_number, now + SAVE_WITHIN);
-                    self.unacknowledged.push(Unacknowledged { from, number, saved_after, until });
-                    self.due = Some(now);
-                    return;
-                }
+                self.keep(notes, now);
+                let (saved_after, until) = (self.last_number, now + QUORUM_WITHIN);
+                self.unacknowledged.push(Unacknowledged { from, number, saved_after, until });
             }
             NoteMessage::Ask { number, caller, slot } => {
-                let mut notes = Vec::from_iter(self.kept_for(caller).map(|kept| kept.at(now)));
-                notes.retain(|note| note.age < REMEMBERED_FOR);
-                let losses = self.losses(caller, slot);
-                let keys = self.closed.of(&losses);
-                if !keys.losses.is_empty() && self.features.has(Feature::LeftKeys) {
-                    self.outbox.push((from, NoteMessage::LeftKeys { number, keys }));
-                }
-                (number, notes, watches.lost_by(caller, now), losses)
+                self.call_roll(Asker::Gateway(from), number, (caller, slot), now)
             }
             NoteMessage::LeftKeys { number, keys } => {
                 self.rounds.entry(number).and_modify(|round| round.left_keys.add(keys));
-                return;
             }
             NoteMessage::Answer { number, process, notes, reports, losses } => {
                 self.keep(notes, now);
                 watches.receive(reports, now);
-                self.unanswered.remove(&from);
-                if let Some(round) = self.rounds.get_mut(&number) {
-                    round.asked.insert(from, Time::ZERO);
-                    round.answered.insert(Author { gateway: from, process });
-                    round.losses.extend(losses);
-                }
-                self.due = Some(now);
-                return;
+                self.note_answer(Author { gateway: from, process }, number);
+                self.rounds.entry(number).and_modify(|round| round.add(losses));
             }
-        };
-        self.outbox
-            .push((from, NoteMessage::Answer { number, process: self.me.process, notes, reports, losses }));
+        }
         self.due = Some(now);
     }
 
-    pub(super) fn step(&mut self, ranking: &Ranking, now: Time) -> Vec<(SocketAddr, NoteMessage)> {
+    fn note_answer(&mut self, author: Author, number: u64) {
+        let round = self.rounds.get_mut(&number);
+        self.unanswered.remove(&(author.gateway, true));
+        if !round.as_ref().is_some_and(|round| round.is_an_inquiry) {
+            self.unanswered.remove(&(author.gateway, false));
+        }
+        if let Some(round) = round {
+            round.asked.insert(author.gateway, Time::ZERO);
+            round.answered.insert(author);
+        }
+    }
+
+    pub(super) fn step(
+        &mut self,
+        ranking: &Ranking,
+        watches: &Watches,
+        now: Time,
+    ) -> Vec<(SocketAddr, NoteMessage)> {
         if self.due.is_none_or(|due| now < due) {
             return Vec::new();
         }
@@ -470,7 +513,7 @@ impl Notes {
             self.end_spreading(now);
             self.spread(ranking, now);
         }
-        let is_watched = self.own.values().any(|own| !own.slots.is_empty());
+        let is_watched = self.own.values().any(|own| !own.watches.is_empty());
         let has_left = self.rankings.left_at(self.me.gateway).is_some();
         let is_idle = self.own.is_empty() && self.kept.is_empty() && self.rounds.is_empty() && !has_left;
         self.due = match &self.spreading {
@@ -478,6 +521,7 @@ impl Notes {
             None if is_watched => Some(now + PRUNE_EVERY),
             None => (!is_idle).then_some(self.repeat_at),
         };
+        self.due = self.due.into_iter().chain(self.review_roll_calls(watches, now)).min();
         self.save_kept(now);
         std::mem::take(&mut self.outbox)
     }
@@ -489,21 +533,21 @@ impl Notes {
 
     /// A holder that had restarted would otherwise deny a watch whose author is still down.
     fn save_kept(&mut self, now: Time) {
-        for Unacknowledged { from, number, .. } in self.unacknowledged.extract_if(.., |it| it.until <= now) {
-            let (process, (notes, reports, losses)) = (self.me.process, Default::default());
-            self.outbox.push((from, NoteMessage::Answer { number, process, notes, reports, losses }));
+        self.unacknowledged.retain(|it| now < it.until);
+        if self.unacknowledged.is_empty() {
+            return;
         }
-        let Some(until) = self.unacknowledged.first().map(|it| it.until) else { return };
-        // Behind a slow save, the next is queued before the last chance to.
         if self.saving.is_none_or(|(_, until)| until <= now) {
-            self.last_number += 1;
-            self.saving = Some((self.last_number, now + SAVE_WITHIN / 2));
-            self.outbox.push((
-                self.me.gateway,
-                NoteMessage::Keep { number: self.last_number, notes: self.all(now) },
-            ));
+            let number = self.take_number();
+            self.saving = Some((number, now + SAVE_AGAIN_AFTER));
+            self.outbox.push((self.me.gateway, NoteMessage::Keep { number, notes: self.all(now) }));
         }
-        self.due = [self.due, Some(until), self.saving.map(|(_, until)| until)].into_iter().flatten().min();
+        self.due = self.due.into_iter().chain(self.saving.map(|(_, until)| until)).min();
+    }
+
+    fn acknowledge(&mut self, to: SocketAddr, number: u64) {
+        let (process, (notes, reports, losses)) = (self.me.process, Default::default());
+        self.outbox.push((to, NoteMessage::Answer { number, process, notes, reports, losses }));
     }
 }
 

@@ -160,6 +160,11 @@ impl Contacts {
     ) -> Self {
         let Members { endpoint, users, .. } = members.borrow().clone();
         let outlook = Outlook { endpoint, users, ..Outlook::default() };
+        let (number, features) = (rand::random(), Features::of_process().clone());
+        let moves = match gateway.role {
+            Role::Local(_) => Moves::local(address, number, features),
+            role => Moves::new(address, role == Role::Host, number, features),
+        };
         Self {
             role: gateway.role,
             endpoint: Endpoint::new(
@@ -170,15 +175,7 @@ impl Contacts {
                 &gateway.handshakes.keyring,
             )
             .as_guest(gateway.role.token()),
-            post: Post::new(
-                Moves::new(
-                    address,
-                    gateway.role == Role::Host,
-                    rand::random(),
-                    Features::of_process().clone(),
-                ),
-                &access.peer_key,
-            ),
+            post: Post::new(moves, &access.peer_key),
             access,
             address,
             has_side_ports: listeners.len() > 1,
@@ -217,7 +214,9 @@ impl Contacts {
             let (homes, alive) = (outlook.homes(self.address), outlook.gateways(self.address));
             self.is_in_no_map
                 .store(outlook.is_ready && !outlook.sends_clients_to(&homes, self.address), Relaxed);
-            self.post.moves(|moves, now| moves.set_ranking(homes, alive, now));
+            if self.role.token().is_none() {
+                self.post.moves(|moves, now| moves.set_ranking(homes, alive, now));
+            }
         });
         self.loops.in_use().for_each(|id| self.loops.tell(id, Event::News));
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ebb_net::NetError;
 use futures::FutureExt;
-use futures::future::{join, join_all, join3};
+use futures::future::{join, join_all, join4};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
@@ -16,7 +16,7 @@ use tracing::info;
 use super::Event;
 use super::contacts::{Contacts, log_in};
 use super::post::notes::{self, Queues};
-use super::post::scripts;
+use super::post::{division, scripts};
 use crate::hand_over::{HandOver, Plan, Purpose};
 use crate::moves::{DELIVER_WITHIN, Errands, Letter, Message};
 
@@ -31,9 +31,10 @@ pub fn start(contacts: &Arc<Contacts>, is_sealed: bool) -> impl Future<Output = 
     contacts.asked.send_modify(|asked| asked.is_to_seal = is_sealed);
     notes::load(contacts);
     let first = is_sealed.then(|| HandOver::sealed(number(), contacts.address, Duration::ZERO));
-    let errands = join3(
+    let errands = join4(
         run_errands(contacts.clone()),
         notes::keep_ageing(contacts.clone()),
+        division::keep_exchanging(contacts.clone()),
         scripts::keep_sharing(contacts.clone()),
     );
     join(run(contacts.clone(), first), errands).map(drop)

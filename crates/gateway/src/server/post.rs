@@ -3,6 +3,7 @@
 //! An emptied host has no member, so letters come in at the clients' port. They change other clients' maps, so each is
 //! signed with the cluster's peer key.
 
+pub mod division;
 pub mod notes;
 pub mod scripts;
 
@@ -25,6 +26,7 @@ pub struct Post {
     /// With when the next step will be taken.
     moves: Mutex<(Moves, Time)>,
     has_work: Notify,
+    pub was_divided: Notify,
 }
 
 impl Post {
@@ -37,6 +39,7 @@ impl Post {
             started: Instant::now(),
             moves: Mutex::new((moves, Time::MAX)),
             has_work: Notify::new(),
+            was_divided: Notify::new(),
         }
     }
 

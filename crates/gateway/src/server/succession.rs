@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::spawn_blocking;
 
 use super::loops::Placement;
+use super::post::{division, notes};
 use super::{Event, Gateway, Meter, Service};
 use crate::connection::Snapshot;
 
@@ -97,15 +98,18 @@ impl Service {
 
     /// For as long as a predecessor or a successor has some of the connections.
     pub fn set_divided(&self, is_divided: bool) {
-        self.contacts.post.moves(|moves, _| moves.is_divided = is_divided);
         if !is_divided {
-            super::post::notes::load(&self.contacts);
+            notes::load(&self.contacts);
+            division::remove_receipts(&self.contacts);
         }
+        self.contacts.post.moves(|moves, _| moves.set_divided(is_divided));
+        self.contacts.post.was_divided.notify_one();
     }
 
     /// For the successor's [`Service::inherit_introductions`], which its new connections need. Any scripts follow the
     /// JSON. There are none before the finalize, so the release before gets none.
     pub fn introductions(&self) -> Vec<u8> {
+        division::offer(&self.contacts);
         let all = self
             .contacts
             .post
@@ -119,6 +123,7 @@ impl Service {
     }
 
     pub fn inherit_introductions(&self, introductions: &[u8]) -> io::Result<()> {
+        division::accept_offer(&self.contacts);
         let mut json = serde_json::Deserializer::from_slice(introductions).into_iter();
         let (all, watches) = json.next().ok_or(io::ErrorKind::UnexpectedEof)??;
         let scripts = frame::decode(&introductions[json.byte_offset()..]).map_err(io::Error::other)?;
@@ -138,6 +143,7 @@ impl Service {
 
     /// Accepts no more, and gives each connection to `deliver` as soon as it can move.
     pub fn pass_on(&self, deliver: impl Fn(Passed, Turn) + Send + Sync + 'static) {
+        division::withdraw_offer(&self.contacts);
         let (loops, room) = (&self.contacts.loops, Arc::new(Semaphore::new(BYTES_ON_THE_WAY)));
         let courier = Courier { deliver: Arc::new(deliver), room, runtime: self.contacts.runtime.clone() };
         loops.all().for_each(|id| loops.tell(id, Event::Succession(Step::PassOn(courier.clone()))));

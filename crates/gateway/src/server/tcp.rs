@@ -12,6 +12,7 @@ use rustix::net::{RecvFlags, getpeername, getsockname, recv};
 
 use super::handshakes::Handshake;
 use crate::connection::Socket;
+use crate::moves::{Poller, SocketState};
 
 /// A client that stops reading may leave this much sealed and unsent, which no budget counts.
 const MOST_SEALED_BYTES: usize = 2 * MOST_RECORD_BYTES;
@@ -60,10 +61,13 @@ impl ClientSocket {
         first == [ebb_tls::FIRST_BYTE]
     }
 
-    /// How long ago it last sent anything, and whether the client has ended its stream.
-    pub fn last_sent_and_hang_up(&self) -> io::Result<(Duration, bool)> {
-        let info = info(&self.inner)?;
-        Ok((Duration::from_millis(info.tcpi_last_data_sent.into()), info.tcpi_state != ESTABLISHED))
+    /// How long ago it last sent anything.
+    pub fn last_sent(&self) -> io::Result<Duration> {
+        Ok(Duration::from_millis(info(&self.inner)?.tcpi_last_data_sent.into()))
+    }
+
+    pub fn state(&self) -> SocketState {
+        state(&self.inner)
     }
 
     pub fn has_unacknowledged_bytes(&self) -> bool {
@@ -140,6 +144,11 @@ impl Socket for ClientSocket {
         self.stage = Stage::Ended;
         Ok(rustix::net::shutdown(&self.inner, rustix::net::Shutdown::Write)?)
     }
+
+    fn poller(&self) -> Poller {
+        let socket = self.inner.clone();
+        Box::new(move || state(&socket))
+    }
 }
 
 /// How long ago a connection was made, if nothing has been sent on it yet.
@@ -148,7 +157,15 @@ pub fn age_of_new(socket: &impl AsRawFd) -> io::Result<Duration> {
 }
 
 pub fn has_ended(socket: &impl AsRawFd) -> bool {
-    !info(socket).is_ok_and(|info| info.tcpi_state == ESTABLISHED)
+    state(socket) != SocketState::Open
+}
+
+fn state(socket: &impl AsRawFd) -> SocketState {
+    match info(socket).map(|info| info.tcpi_state) {
+        Ok(ESTABLISHED) => SocketState::Open,
+        Ok(CLOSED) | Err(_) => SocketState::Reset,
+        Ok(_) => SocketState::HungUp,
+    }
 }
 
 #[allow(unsafe_code)]

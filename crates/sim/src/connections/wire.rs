@@ -4,9 +4,11 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ebb_gateway::connection::Socket;
+use ebb_gateway::moves::{Poller, SocketState};
 use ebb_protocol::Time;
 
 use crate::trace::now;
@@ -24,7 +26,8 @@ struct Direction {
     /// An empty one ends the stream.
     segments: VecDeque<(Time, Vec<u8>)>,
     last_taken: Time,
-    has_ended: bool,
+    /// When its end arrives.
+    ends_at: Arc<OnceLock<Time>>,
 }
 
 /// Dropping it closes the connection.
@@ -41,7 +44,7 @@ pub fn connect(path: Path) -> (End, End) {
             path,
             segments: VecDeque::new(),
             last_taken: now(),
-            has_ended: false,
+            ends_at: Arc::default(),
         }))
     });
     (End { incoming: down.clone(), outgoing: up.clone() }, End { incoming: up, outgoing: down })
@@ -59,8 +62,8 @@ impl End {
 
 impl Drop for End {
     fn drop(&mut self) {
-        let Direction { path, segments, has_ended, .. } = &mut *self.outgoing.borrow_mut();
-        if std::mem::replace(has_ended, true) {
+        let Direction { path, segments, ends_at, .. } = &mut *self.outgoing.borrow_mut();
+        if ends_at.set(now() + path.delay).is_err() {
             return;
         }
         segments.retain(|(at, _)| *at <= now() + path.delay);
@@ -88,8 +91,8 @@ impl Read for End {
 
 impl Write for End {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let Direction { path, segments, has_ended, .. } = &mut *self.outgoing.borrow_mut();
-        for segment in bytes.chunks(path.segment_bytes).filter(|_| !*has_ended) {
+        let Direction { path, segments, ends_at, .. } = &mut *self.outgoing.borrow_mut();
+        for segment in bytes.chunks(path.segment_bytes).filter(|_| ends_at.get().is_none()) {
             let free_at = segments.back().map_or(Time::ZERO, |(at, _)| *at + path.gap);
             segments.push_back((free_at.max(now() + path.delay), segment.to_vec()));
         }
@@ -115,5 +118,11 @@ impl Socket for End {
     fn end_stream(&mut self) -> io::Result<()> {
         drop(Self { incoming: self.incoming.clone(), outgoing: self.outgoing.clone() });
         Ok(())
+    }
+
+    fn poller(&self) -> Poller {
+        let ends_at = self.incoming.borrow().ends_at.clone();
+        let has_ended = move || ends_at.get().is_some_and(|at| *at <= now());
+        Box::new(move || if has_ended() { SocketState::HungUp } else { SocketState::Open })
     }
 }

@@ -54,11 +54,6 @@ pub(super) fn holders(ranking: &Ranking, client: Source) -> BTreeSet<SocketAddr>
 }
 
 impl Quorum {
-    /// Those that must have a note.
-    pub fn to_keep(holders: BTreeSet<SocketAddr>) -> Self {
-        Self { size: holders.len().min(holders.len() / 2 + 1), among: holders }
-    }
-
     pub fn is_met(&self, has_answered: impl Fn(&SocketAddr) -> bool) -> bool {
         self.among.iter().filter(|it| has_answered(it)).count() >= self.size
     }
@@ -90,6 +85,13 @@ impl Rankings {
 
     pub fn note_passed_on(&mut self, gateway: SocketAddr) {
         self.replaced.iter_mut().for_each(|old| _ = old.passed_on.insert(gateway));
+    }
+
+    /// Those that must have a note. With no holders in its map, a gateway is its own.
+    pub fn to_keep(&self, client: Source, me: SocketAddr) -> Quorum {
+        let mut among = holders(&self.current, client);
+        among.extend((among.is_empty() && self.has_had_a_map).then_some(me));
+        Quorum { size: among.len() / 2 + 1, among }
     }
 
     /// Those that an inquiry about the client must meet.

@@ -1,12 +1,13 @@
 //! What a gateway asks the holders and authors of notes before a transaction, and what it makes of their answers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Weak;
 
 use ebb_protocol::Time;
 use ebb_resp::KeyState;
 
 use super::holders::{Quorum, holders};
-use super::{Author, Ending, Kept, NoteMessage, Notes, Round};
+use super::{Asker, Author, Ending, Kept, NoteMessage, Notes, Round, Watcher};
 use crate::moves::letter::Caller;
 use crate::moves::retries::{Attempt, Suspect};
 use crate::ranking::Ranking;
@@ -67,7 +68,7 @@ impl Notes {
     pub(in crate::moves) fn has_inquired(
         &mut self,
         (caller, slot): (Caller, Option<u16>),
-        inquired: &mut Inquired,
+        (inquired, watcher): (&mut Inquired, &Weak<Watcher>),
         ranking: &Ranking,
         now: Time,
     ) -> bool {
@@ -88,11 +89,15 @@ impl Notes {
         let concerned = slot.filter(|_| caller.is_anywhere());
         gateways.extend(notes.iter().filter(|it| it.concerns(concerned)).map(|it| it.author.gateway));
         gateways.remove(&self.me.gateway);
-        let (number, _) = *inquired.round.insert(round.unwrap_or_else(|| (self.begin_round(now), slot)));
+        let (number, _) = *inquired.round.insert(round.unwrap_or_else(|| {
+            let number = self.begin_round(true, now);
+            self.call_roll(Asker::Connection(watcher.clone()), number, (caller, slot), now);
+            (number, slot)
+        }));
         gateways
             .into_iter()
             .for_each(|to| self.send(number, to, NoteMessage::Ask { number, caller, slot }, now));
-        if self.waits_until(number, now).is_some() {
+        if self.waits_until(number, now).is_some() || self.rounds[&number].awaits_a_roll_call {
             return false;
         }
         // Former holders are asked only now, since the present ones mostly include one.
@@ -102,7 +107,7 @@ impl Notes {
                 self.send(number, to, NoteMessage::Ask { number, caller, slot }, now);
             }
         }
-        unmet.iter().all(|quorum| self.rounds[&number].awaits(quorum, self.me, now).is_none())
+        unmet.iter().all(|quorum| self.awaits(&self.rounds[&number], quorum, now).is_none())
     }
 
     /// Due as that transaction starts. Finds the watches that were lost, or are at a gateway that no longer answers.
@@ -115,12 +120,13 @@ impl Notes {
         now: Time,
     ) {
         let Some((round, _)) = inquired.round.take() else { return };
-        let round = self.rounds.remove(&round).unwrap_or_default();
+        let round = self.rounds.remove(&round).unwrap_or(Round { is_an_inquiry: true, ..Round::default() });
         if !self.unmet_quorums(caller, inquired, &round).is_empty() {
             *unanswered_since = Some(round.began).max(*unanswered_since);
         }
         inquired.ranking = Some(self.ranking_number);
-        let Round { asked, answered, mut losses, mut left_keys, .. } = round;
+        let Round { asked, answered, losses, mut left_keys, .. } = round;
+        let mut losses = Vec::from_iter(losses.into_values());
         let suspect = |id, watches, may_have_run| Suspect {
             id,
             watches,

@@ -36,7 +36,7 @@ impl Notes {
     pub(super) fn spreading_waits_until(&self, now: Time) -> Option<Time> {
         let Spreading { round: number, unspread, .. } = self.spreading.as_ref()?;
         let round = self.rounds.get(number)?;
-        let for_quorums = || unspread.iter().find_map(|it| round.awaits(&it.quorum, self.me, now));
+        let for_quorums = || unspread.iter().find_map(|it| self.awaits(round, &it.quorum, now));
         self.waits_until(*number, now).or_else(for_quorums)
     }
 
@@ -69,10 +69,10 @@ impl Notes {
             own.version = if has_changed { self.last_number } else { own.version };
             if has_changed || repeats {
                 let note = own.note(caller, author);
-                let quorum = Quorum::to_keep(holders(ranking, caller.source));
+                let quorum = self.rankings.to_keep(caller.source, author.gateway);
                 own.holders.extend(&quorum.among);
                 own.holders.iter().for_each(|to| letters.entry(*to).or_default().push(note.clone()));
-                let open = own.slots.iter().filter_map(|(_, users)| users.upgrade());
+                let open = own.watches.iter().filter_map(|watch| watch.noted.upgrade());
                 let slots = Vec::from_iter(
                     open.filter(|it| it.load(Relaxed) & NotedSlot::bit(caller) == 0).map(NotedSlot),
                 );
@@ -97,12 +97,12 @@ impl Notes {
         }
         let heirs = left_at.map(|_| {
             let sources = BTreeSet::from_iter(letters.values().flatten().map(|note| note.caller.source));
-            sources.into_iter().map(|source| Quorum::to_keep(holders(ranking, source))).collect()
+            sources.into_iter().map(|source| self.rankings.to_keep(source, author.gateway)).collect()
         });
         letters.remove(&author.gateway);
         letters.extend(saves.then(|| (author.gateway, self.all(now))));
         if !letters.is_empty() || heirs.is_some() {
-            let number = self.begin_round(now);
+            let number = self.begin_round(false, now);
             letters
                 .into_iter()
                 .for_each(|(to, notes)| self.send(number, to, NoteMessage::Keep { number, notes }, now));

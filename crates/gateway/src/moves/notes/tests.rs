@@ -1,6 +1,8 @@
 use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Mutex;
 
 use ebb_protocol::MemberId;
+use ebb_protocol::format::Feature;
 
 use super::holders::holders;
 use super::*;
@@ -29,6 +31,7 @@ struct Cluster {
     disks: BTreeMap<Author, Vec<Note>>,
     /// They run, but no letter reaches them or leaves them.
     cut_off: BTreeSet<usize>,
+    full_disks: BTreeSet<usize>,
     features: Features,
     processes: u32,
     now: Time,
@@ -90,6 +93,9 @@ impl Cluster {
             if let (true, Message::Notes(NoteMessage::Keep { notes, .. })) =
                 (letter.to == letter.from, &letter.message)
             {
+                if self.full_disks.contains(&letter.to.port().into()) {
+                    continue;
+                }
                 self.disks.insert(moves.notes.me, notes.clone());
             }
             moves.receive(letter, self.now);
@@ -100,9 +106,25 @@ impl Cluster {
         (0..100 * seconds).for_each(|_| self.step());
     }
 
-    /// Returns as soon as its reply could leave.
+    fn notes(&mut self, gateway: usize) -> &mut Notes {
+        &mut self.running.get_mut(&gateway).unwrap().notes
+    }
+
     fn watch(&mut self, gateway: usize, slot: u16) -> NotedSlot {
-        let noted = self.running.get_mut(&gateway).unwrap().notes.add(callers(0), slot, self.now);
+        self.watch_by(Weak::new(), gateway, slot)
+    }
+
+    /// Whether a watch's reply could leave within 10 s.
+    fn takes_a_watch(&mut self, gateway: usize) -> bool {
+        let now = self.now;
+        let noted = self.notes(gateway).add(callers(0), 7, Weak::new(), now);
+        self.wait(10);
+        noted.is_spread()
+    }
+
+    /// Returns as soon as its reply could leave.
+    fn watch_by(&mut self, watcher: Weak<Watcher>, gateway: usize, slot: u16) -> NotedSlot {
+        let noted = self.running.get_mut(&gateway).unwrap().notes.add(callers(0), slot, watcher, self.now);
         let limit = self.now + 3 * ANSWER_WITHIN;
         while !noted.is_spread() {
             assert!(self.now < limit);
@@ -159,7 +181,7 @@ impl Cluster {
         let limit = self.now + 3 * ANSWER_WITHIN;
         loop {
             let moves = self.running.get_mut(&gateway).unwrap();
-            if moves.has_inquired((attempt.callers, attempt.slot), inquired, self.now) {
+            if moves.has_inquired((attempt.callers, attempt.slot), (inquired, &Weak::new()), self.now) {
                 return moves.check_for_lost_watches(&attempt, (cleared, inquired), self.now);
             }
             assert!(self.now < limit);
@@ -313,7 +335,12 @@ fn a_note_is_not_spread_until_most_holders_have_it() {
     for caller in callers(0) {
         let mut cluster = Cluster::new();
         cluster.cut_off = holders_of(caller).into_iter().skip(1).collect();
-        let noted = cluster.running.get_mut(&(GATEWAYS - 1)).unwrap().notes.add(callers(0), 7, cluster.now);
+        let noted = cluster.running.get_mut(&(GATEWAYS - 1)).unwrap().notes.add(
+            callers(0),
+            7,
+            Weak::new(),
+            cluster.now,
+        );
         cluster.wait(10);
         assert!(!noted.is_spread());
         cluster.cut_off.clear();
@@ -520,4 +547,169 @@ fn a_lost_watch_costs_other_addresses_nothing_after_a_minute_of_refusals() {
         assert_eq!(cluster.tries(1, Attempt { digest, ..attempt }), [is_refused]);
     }
     assert_eq!(cluster.tries(1, cluster.attempt()), [true]);
+}
+
+#[test]
+fn a_holder_counts_only_once_it_has_saved_the_note() {
+    let holders = Vec::from_iter(holders_of(callers(0)[1]));
+    for own in 0..GATEWAYS {
+        let mut cluster = Cluster::new();
+        cluster.full_disks.insert(holders[0]);
+        assert!(cluster.takes_a_watch(own), "{own}");
+        cluster.full_disks.insert(holders[1]);
+        assert!(!cluster.takes_a_watch(own), "{own}");
+    }
+}
+
+#[test]
+fn an_author_with_a_full_disk_does_not_pass_for_dead() {
+    let (mut cluster, own) = (Cluster::new(), *holders_of(callers(0)[1]).first().unwrap());
+    cluster.full_disks.insert(own);
+    let _watch = cluster.watch(own, 7);
+    let _others = Vec::from_iter((0..GATEWAYS).map(|gateway| cluster.watch(gateway, 8)));
+    assert_eq!(cluster.refusals(Some(7)), 0);
+}
+
+#[test]
+fn a_gateway_with_no_holders_is_its_own_once_it_has_a_map() {
+    let mut cluster = Cluster::default();
+    cluster.running.insert(0, Moves::new(address(0), false, 0, Features::default()));
+    assert!(!cluster.takes_a_watch(0));
+    cluster.notes(0).note_map();
+    assert!(cluster.takes_a_watch(0));
+    cluster.full_disks.insert(0);
+    assert!(!cluster.takes_a_watch(0));
+}
+
+fn watcher() -> (Arc<Watcher>, Arc<Mutex<SocketState>>) {
+    let socket = Arc::new(Mutex::new(SocketState::Open));
+    let polled = socket.clone();
+    (Watcher::new(Box::new(move || *polled.lock().unwrap())), socket)
+}
+
+#[test]
+fn a_watch_whose_socket_has_ended_stands_while_its_event_loop_is_behind() {
+    for (state, may_be_done_sending, refusals) in [
+        (SocketState::Open, false, 0),
+        (SocketState::HungUp, true, 0),
+        (SocketState::HungUp, false, GATEWAYS),
+        (SocketState::Reset, true, GATEWAYS),
+    ] {
+        let (mut cluster, (watcher, socket)) = (Cluster::new(), watcher());
+        let _watch = cluster.watch_by(Arc::downgrade(&watcher), 0, 7);
+        *socket.lock().unwrap() = state;
+        watcher.set_may_be_done_sending(may_be_done_sending);
+        assert_eq!([7, 8].map(|slot| cluster.refusals(Some(slot))), [refusals, 0], "{state:?}");
+    }
+}
+
+#[test]
+fn an_inquiry_waits_for_the_event_loop_to_say_how_a_connection_ended() {
+    for (gateway, was_cut) in [0, 1].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut cluster, (watcher, socket), mut line) = (Cluster::new(), watcher(), Line::default());
+        let watch = cluster.watch_by(Arc::downgrade(&watcher), 0, 7);
+        *socket.lock().unwrap() = SocketState::HungUp;
+        for _ in 0..20 {
+            let (moves, inquired) = (cluster.running.get_mut(&gateway).unwrap(), (&mut line.1, &Weak::new()));
+            assert!(!moves.has_inquired((callers(0), Some(7)), inquired, cluster.now));
+            cluster.step();
+        }
+        let now = cluster.now;
+        if was_cut {
+            cluster.notes(0).add_lost(callers(0), 7, CUT, now);
+        }
+        drop((watch, watcher));
+        assert_eq!(
+            cluster.check(gateway, cluster.attempt(), &mut line).err(),
+            was_cut.then_some(Refusal::NotRun)
+        );
+    }
+}
+
+#[test]
+fn a_connection_that_has_hung_up_does_not_wait_for_its_own_watch() {
+    let (mut cluster, (watcher, socket), mut line) = (Cluster::new(), watcher(), Line::default());
+    let (own, attempt) = (Arc::downgrade(&watcher), cluster.attempt());
+    let _watch = cluster.watch_by(own.clone(), 0, 7);
+    *socket.lock().unwrap() = SocketState::HungUp;
+    while !cluster.running.get_mut(&0).unwrap().has_inquired(
+        (callers(0), Some(7)),
+        (&mut line.1, &own),
+        cluster.now,
+    ) {
+        cluster.step();
+    }
+    assert!(!cluster.stops(0, attempt, &mut line));
+}
+
+#[test]
+fn a_watch_that_is_passed_on_stands_until_the_successor_has_given_its_receipt() {
+    for is_taken in [false, true] {
+        let mut cluster = Cluster::new();
+        let (watch, now) = (cluster.watch(0, 7), cluster.now);
+        cluster.notes(0).expect_receipts(true);
+        let receipt = cluster.notes(0).pass_on(callers(0), [7].into(), now).unwrap();
+        drop(watch);
+        cluster.wait(1);
+        assert_eq!(cluster.refusals(Some(7)), GATEWAYS);
+        let now = cluster.now;
+        assert!(!cluster.notes(0).is_settled(now));
+        cluster.notes(0).note_receipts(Vec::from_iter(is_taken.then_some(receipt)), now);
+        cluster.wait(5);
+        let now = cluster.now;
+        assert!(cluster.notes(0).is_settled(now));
+        cluster.restart(0);
+        assert_eq!(cluster.refusals(Some(7)), if is_taken { 0 } else { GATEWAYS });
+    }
+}
+
+#[test]
+fn a_successor_gives_a_receipt_only_once_its_own_note_is_spread() {
+    let (mut cluster, now) = (Cluster::new(), Time::ZERO);
+    let noted = cluster.notes(0).add(callers(0), 7, Weak::new(), now);
+    cluster.notes(0).take_on(5, vec![noted], now);
+    assert_eq!(cluster.notes(0).begin_exchange(now).receipts, [0; 0]);
+    cluster.wait(1);
+    assert_eq!(cluster.notes(0).begin_exchange(now).receipts, [5]);
+}
+
+#[test]
+fn a_divided_gateway_answers_only_once_it_has_read_the_other_processs_notes() {
+    let (mut other, mut cluster, mut line) = (Cluster::new(), Cluster::new(), Line::default());
+    let _watch = other.watch(0, 7);
+    cluster.restart(0);
+    cluster.running.get_mut(&0).unwrap().set_divided(true);
+    assert!(cluster.refuses(0, Some(8), &mut Line::default()), "its folder can't be read");
+    let now = cluster.now;
+    let stale = cluster.notes(0).begin_exchange(now).reading.unwrap();
+    let moves = cluster.running.get_mut(&0).unwrap();
+    assert!(!moves.has_inquired((callers(0), Some(7)), (&mut line.1, &Weak::new()), now));
+    moves.notes.end_reading(stale, Vec::new(), now);
+    (0..10).for_each(|_| cluster.step());
+    let fresh = cluster.notes(0).begin_exchange(now).reading.unwrap();
+    cluster.notes(0).end_reading(fresh, other.disks.into_iter().collect(), now);
+    assert!(cluster.refuses(0, Some(7), &mut line));
+}
+
+#[test]
+fn a_file_that_is_behind_its_author_ends_no_note() {
+    let (mut cluster, holder) = (Cluster::new(), *holders_of(callers(0)[1]).first().unwrap());
+    let _watch = cluster.watch(GATEWAYS - 1, 7);
+    let (author, now) = (cluster.notes(GATEWAYS - 1).me, cluster.now);
+    cluster.running.remove(&(GATEWAYS - 1));
+    cluster.notes(holder).load(author, Vec::new(), now);
+    assert!(cluster.stops(
+        holder,
+        Attempt { callers: callers(1), ..cluster.attempt() },
+        &mut Line::default()
+    ));
+}
+
+#[test]
+fn a_watch_that_is_cut_spares_the_old_connections_of_local_gateways() {
+    let (mut cluster, mut old) = (Cluster::default(), Line::default());
+    cluster.running.insert(0, Moves::local(address(0), 0, Features::default()));
+    assert!(!cluster.refuses(0, Some(7), &mut old));
+    cluster.lose(0, CUT);
+    assert!(!cluster.refuses(0, Some(7), &mut old) && cluster.refuses(0, Some(7), &mut Line::default()));
 }

@@ -1,12 +1,13 @@
 //! Letting go of clients' sockets for a successor, and taking them from a predecessor.
 
+use std::net::Ipv4Addr;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
 use super::EventLoop;
 use crate::connection::Socket;
 use crate::forward::ClientId;
-use crate::moves::FREEZE;
+use crate::moves::{FREEZE, SocketState};
 use crate::server::ServiceId;
 use crate::server::spill::Spill;
 use crate::server::succession::Step;
@@ -31,11 +32,14 @@ impl EventLoop {
             }
             Step::Inherit(socket, placement, state) => {
                 let (snapshot, session) = *state;
-                let (key, Ok(peer)) = (self.sockets.clients.vacant_key(), socket.peer_addr()) else { return };
+                // Release 0.6.0 doesn't give the address. Without it, a lost watch is still noted for its user.
+                let source = socket.peer_addr().ok().map(|peer| peer.ip()).or(snapshot.source);
+                let (key, source) =
+                    (self.sockets.clients.vacant_key(), source.unwrap_or(Ipv4Addr::LOCALHOST.into()));
                 // Either process may have stood still while it was on its way.
                 let uptime = self.started.started_at() + self.sockets.now;
                 let has_stood_still = snapshot.served_at.is_some_and(|at| uptime >= at + FREEZE);
-                self.add_client(id, (socket, peer), placement, has_stood_still);
+                self.add_client(id, (socket, (source, 0).into()), placement, has_stood_still);
                 if let Some(client) = self.sockets.clients.get_mut(key) {
                     if !snapshot.is_silent {
                         client.open(session);
@@ -43,11 +47,11 @@ impl EventLoop {
                     let (connection, now) = (&mut client.connection, self.sockets.now);
                     connection.restore(snapshot, now);
                     // It is served before the poll has had its say.
-                    let (sent_ago, has_hung_up) =
-                        connection.socket.last_sent_and_hang_up().unwrap_or_default();
+                    let (sent_ago, state) =
+                        (connection.socket.last_sent().unwrap_or_default(), connection.socket.state());
                     connection.note_transit(connection.socket.silence().unwrap_or_default(), sent_ago, now);
-                    if has_hung_up {
-                        connection.note_hang_up(false, now);
+                    if state != SocketState::Open {
+                        connection.note_hang_up(state == SocketState::Reset, now);
                     }
                     let post = &self.services[&id].contacts.post;
                     post.moves(|moves, now| client.connection.restore_watches(client.source, moves, now));
@@ -58,6 +62,11 @@ impl EventLoop {
                     if has_logged_in {
                         self.admit(key);
                     }
+                } else {
+                    self.services[&id]
+                        .contacts
+                        .post
+                        .moves(|moves, now| snapshot.lose_watches(source, moves, now));
                 }
             }
         }
@@ -100,12 +109,15 @@ impl EventLoop {
                 continue;
             }
             let post = &self.services[&client.service].contacts.post;
-            let introductions =
-                post.moves(|moves, now| moves.predecessors.introductions(client.source..=client.source, now));
+            let introductions = post.moves(|moves, now| {
+                client.connection.pass_watches_on(client.source, moves, now);
+                moves.predecessors.introductions(client.source..=client.source, now)
+            });
             let client = self.remove_client(key);
             let (socket, mut snapshot) = client.connection.into_parts(now);
             (snapshot.introductions, snapshot.served_at) =
                 (introductions, Some(self.started.started_at() + self.polled_at));
+            snapshot.source = Some(client.source);
             socket.deregister(self.poll.registry());
             snapshot.is_silent = matches!(socket.stage, Stage::Silent);
             let (socket, session) = socket.inner.into_parts().expect("it has no spill and no handshake");

@@ -92,32 +92,35 @@ async fn save_all(contacts: Arc<Contacts>, mut letters: Receiver<Letter>) {
         if let Some((file, saved)) = file.clone().zip(latest) {
             let Ok(outcome) = spawn_blocking(move || save(&file, &saved)).await else { return };
             if let (false, Err(error)) = (std::mem::replace(&mut has_failed, outcome.is_err()), outcome) {
-                tracing::warn!("cannot save which slots are watched, so only other gateways know: {error}");
+                tracing::warn!("cannot save which slots are watched, so WATCH may fail: {error}");
             }
         }
-        batch.drain(..).for_each(|letter| contacts.post.moves(|moves, now| moves.receive(letter, now)));
+        for letter in batch.drain(..).filter(|_| !has_failed) {
+            contacts.post.moves(|moves, now| moves.receive(letter, now));
+        }
     }
 }
 
 /// A member's volume takes none.
-fn folder(contacts: &Contacts) -> Option<PathBuf> {
+pub(super) fn folder(contacts: &Contacts) -> Option<PathBuf> {
     (!matches!(contacts.role, Role::Member(_))).then(|| contacts.spills.folder.join("watches"))
 }
 
-fn prefix(contacts: &Contacts) -> String {
+pub(super) fn prefix(contacts: &Contacts) -> String {
     format!("{}-", contacts.access.cluster)
 }
 
+pub(super) fn create_folder(folder: &Path) -> io::Result<()> {
+    if fs::create_dir(folder).is_ok() { ebb_files::sync_folder_of(folder) } else { Ok(()) }
+}
+
 fn save(file: &Path, saved: &Saved) -> io::Result<()> {
-    let folder = file.parent().expect("it was joined to one");
-    if fs::create_dir(folder).is_ok() {
-        ebb_files::sync_folder_of(folder)?;
-    }
+    create_folder(file.parent().expect("it was joined to one"))?;
     ebb_files::replace(file, &postcard::to_stdvec(saved).expect("memory takes any notes"))
 }
 
 /// What the gateway's processes have saved, other than `me`.
-fn saved_by_others(folder: &Path, prefix: &str, me: Author) -> Vec<(PathBuf, Saved)> {
+pub(super) fn saved_by_others(folder: &Path, prefix: &str, me: Author) -> Vec<(PathBuf, Saved)> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     let files = entries.filter(|it| it.file_name().to_string_lossy().starts_with(prefix)).map(|it| it.path());
     let read =
