@@ -104,4 +104,3 @@ orchestrator two thirds of a core and 130 MiB. All 200 raised one counter throug
 ## What remains
 
 - A gateway learns its users only from the orchestrator. Members could send them too, which would reach one that is cut off from it.
-- A finalize doesn't wait for local gateways. They report their newest format, so that the next release can.

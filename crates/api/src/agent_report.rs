@@ -91,6 +91,9 @@ pub struct Report {
     /// Every few seconds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub processors: Option<ProcessorReport>,
+    /// Its machine's time of day.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock: Option<jiff::Timestamp>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

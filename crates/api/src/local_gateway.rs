@@ -33,14 +33,19 @@ pub struct LocalGatewayReport {
     pub traffic: Traffic,
     pub users: u64,
     pub certificate_problem: Option<String>,
-    /// The newest that its program can write, so that a later release can tell whom a finalize would cut off.
+    /// The newest that its program can write, which shows whether a finalize would cut it off.
     pub newest_format: Format,
+    /// A hash of the [`Permit::authorities`] that it trusts, so that a rotation can wait for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authorities: Option<ebb_protocol::users::Verifier>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LocalGatewayAnswer {
     pub permit: Permit,
     pub now: Timestamp,
+    #[serde(default, skip_serializing_if = "crate::CredentialClock::is_own")]
+    pub credential_clock: crate::CredentialClock,
     pub inquiries: Vec<(u64, Inquiry)>,
 }
 

@@ -300,9 +300,20 @@ impl Objects {
         };
         let members = self.addresses.get(cluster).cloned().unwrap_or_default();
         let (coordinators, lineage) = state.map(|state| (first(state), state.lineage)).unwrap_or_default();
-        let users = self.secrets.get(cluster).map(|secret| secret.users.clone()).unwrap_or_default();
+        // Members admit clients and local gateways by this list alone, so it is empty until a restore is whole.
+        let is_whole = self.clusters.get(cluster).is_none_or(|it| it.requests.restore.is_none());
+        let users =
+            self.secrets.get(cluster).filter(|_| is_whole).map(|it| it.users.clone()).unwrap_or_default();
         let given_up = state.map(|state| state.given_up.clone()).unwrap_or_default();
-        Directory { format: LAUNCH_FORMAT, members, coordinators, lineage, given_up, users, booted: None }
+        Directory {
+            format: LAUNCH_FORMAT,
+            members,
+            coordinators,
+            lineage,
+            given_up,
+            users,
+            ..Directory::default()
+        }
     }
 
     pub fn snapshot(&self, cluster: &str) -> Option<Snapshot> {

@@ -176,6 +176,35 @@ pub struct Delta {
     pub changes: Vec<Change>,
     /// By the orchestrator's clock.
     pub now: jiff::Timestamp,
+    #[serde(default, skip_serializing_if = "CredentialClock::is_own")]
+    pub credential_clock: CredentialClock,
+}
+
+/// The clock by which tokens and old passwords [end](ebb_protocol::countdowns).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum CredentialClock {
+    /// The orchestrator's.
+    #[default]
+    Own,
+    /// The orchestrator has yet to hear the keepers.
+    Unknown,
+    /// The keepers', which read this.
+    Keepers(jiff::Timestamp),
+}
+
+impl CredentialClock {
+    pub fn is_own(&self) -> bool {
+        *self == CredentialClock::Own
+    }
+
+    /// `own` is the orchestrator's time.
+    pub fn time(self, own: jiff::Timestamp) -> Option<jiff::Timestamp> {
+        match self {
+            CredentialClock::Own => Some(own),
+            CredentialClock::Unknown => None,
+            CredentialClock::Keepers(time) => Some(time),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

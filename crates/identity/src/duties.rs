@@ -16,7 +16,8 @@ use crate::{Issuer, lock};
 
 const ROUND: Duration = Duration::from_secs(1);
 const SAVED_WITHIN: Duration = Duration::from_secs(10);
-const ENDS_WITHIN: Duration = Duration::from_secs(5);
+/// A new leader takes 10 s to be sure that it knows every local gateway.
+const ENDS_WITHIN: Duration = Duration::from_secs(12);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 /// What the issuer needs of a controller that leads.
@@ -29,6 +30,9 @@ pub trait Leader {
 
     /// Whether the store is known to lack nothing that an earlier one had.
     fn is_current(&self) -> bool;
+
+    /// In words, the local gateways that may trust other authorities than these.
+    fn local_laggards(&self, authorities: &str) -> Vec<String>;
 
     /// Stores what the hosts are to trust, and so tells them.
     fn publish_trust(&self, authority: u64, trust: Trust) -> impl Future<Output = Result<()>> + Send;
@@ -110,6 +114,7 @@ impl Issuer {
             let objects = &leader.objects();
             (objects.trust(), objects.authority().id)
         };
+        let local_laggards = self.local_laggards(leader);
         self.update(|SharedIdentity { authority, trust, has_had_hosts, is_old_token_revoked, .. }| {
             *has_had_hosts |= leader.objects().keepers().is_some();
             *is_old_token_revoked |= leader.objects().token(SHARED_TOKEN).is_some();
@@ -127,6 +132,7 @@ impl Issuer {
             if authority.is_rotating()
                 && is_known
                 && self.laggards(&leader.objects()).is_empty()
+                && local_laggards.is_some_and(|it| it.is_empty())
                 && leader.is_current()
             {
                 tracing::info!("the authority's old key is no longer trusted");
@@ -164,6 +170,12 @@ impl Issuer {
         let (id, renewed) = (self.shared().authority.id, lock(&self.renewed));
         let hosts = objects.hosts.iter().filter(|(_, host)| !host.forgotten).map(|(name, _)| name.clone());
         hosts.filter(|name| !renewed.contains_key(&(id, Some(name.clone())))).collect()
+    }
+
+    /// `None` unless a rotation is under way.
+    fn local_laggards(&self, leader: &impl Leader) -> Option<Vec<String>> {
+        let trusted = Some(self.shared().authority.clone()).filter(|it| it.is_rotating())?.trusted();
+        Some(leader.local_laggards(&trusted))
     }
 
     pub async fn rotate(&self, leader: &impl Leader, ballot: (u64, u64), dry_run: bool) -> Result<Outcome> {
@@ -220,8 +232,9 @@ impl Issuer {
     }
 
     /// For `status`.
-    pub fn warning(&self, objects: &Objects) -> Option<String> {
-        let laggards = self.shared().authority.is_rotating().then(|| self.laggards(objects))?;
+    pub fn warning(&self, leader: &impl Leader) -> Option<String> {
+        let local = self.local_laggards(leader)?;
+        let laggards = [self.laggards(&leader.objects()), local].concat();
         let awaited = if laggards.is_empty() { "every controller".into() } else { words::list(&laggards) };
         Some(format!(
             "the authority's old key is trusted until it has heard from {awaited}; `ebb forget` any that are gone"

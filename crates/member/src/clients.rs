@@ -1,19 +1,19 @@
 //! Redis clients that come to the member's own port. Their gateway starts with the first of them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
 use ebb_coordinator::DirectoryFile;
 use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Service};
-use ebb_net::Stopwatch;
-use ebb_protocol::countdowns::Overlaps;
-use ebb_protocol::launch::MemberLaunch;
+use ebb_protocol::countdowns::Credential;
+use ebb_protocol::launch::{Directory, MemberLaunch};
 use ebb_protocol::traffic::{ClientInfo, Inquiry};
 use ebb_tls::Keyring;
-use procfs::sys::kernel::random::boot_id;
 use tokio::net::TcpStream;
+
+use crate::guests::ended_by_now;
 
 const USERS_POLL: Duration = Duration::from_millis(500);
 
@@ -21,9 +21,7 @@ pub struct Clients {
     service: Service,
     members: Members,
     directory: RefCell<DirectoryFile>,
-    /// When the machine booted, by the orchestrator's clock. The agent notes that while passwords overlap.
-    booted: Cell<Option<Duration>>,
-    overlaps: RefCell<Overlaps>,
+    listed: RefCell<Directory>,
 }
 
 impl Clients {
@@ -37,12 +35,10 @@ impl Clients {
         let mut gateway =
             Gateway::start(Role::Member(launch.member), Limits::inside_member(), &launch.volume, keyring)?;
         let service = gateway.serve(access, Entrance::adopting(launch.address), members.clone());
-        let (booted, overlaps) = Default::default();
         let clients = Rc::new(Clients {
             service,
             members,
-            booted,
-            overlaps,
+            listed: RefCell::default(),
             directory: DirectoryFile::new(launch).into(),
         });
         tokio::task::spawn_local(clients.clone().follow_users());
@@ -73,14 +69,12 @@ impl Clients {
 
     fn read_users(&self) {
         if let Some(directory) = self.directory.borrow_mut().read_if_changed() {
-            let of_this_boot = directory.booted.filter(|(boot, _)| boot_id().is_ok_and(|own| own == *boot));
-            self.booted.set(of_this_boot.map(|(_, booted)| booted));
-            self.service.set_members(Members { users: directory.users, ..self.members.clone() });
+            self.service.set_members(Members { users: directory.users.clone(), ..self.members.clone() });
+            self.listed.replace(directory);
         }
-        let uptime = Stopwatch::start().started_at();
-        let wall = self.booted.get().map(|booted| booted.saturating_add(uptime));
-        self.service
-            .meter()
-            .end_passwords(|users| self.overlaps.borrow_mut().ended(users, wall, uptime, true));
+        let ended = ended_by_now(&self.listed.borrow()).into_iter();
+        let passwords =
+            ended.filter_map(|it| if let Credential::OldPassword(old) = it { Some(old) } else { None });
+        self.service.meter().end_passwords(|_| passwords.collect());
     }
 }

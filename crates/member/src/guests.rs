@@ -1,16 +1,17 @@
 //! Gateways on applications' machines. Each link lasts for as long as the agent lists its token as valid.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use ebb_coordinator::DirectoryFile;
 use ebb_gateway::wire::Forward;
 use ebb_net::{GuestChannel, NetError, Place, Stopwatch, open_file_limit};
+use ebb_protocol::countdowns::Credential;
 use ebb_protocol::guests::{GuestKeys, Rights, TokenId};
-use ebb_protocol::launch::MemberLaunch;
-use ebb_protocol::users::Users;
+use ebb_protocol::launch::{Directory, MemberLaunch};
 use ebb_resp::Request;
 use procfs::sys::kernel::random::boot_id;
 use tokio::net::TcpStream;
@@ -25,11 +26,20 @@ use crate::{gateways, map_feed};
 const TOKENS_POLL: Duration = Duration::from_millis(500);
 const ENDED: NetError = NetError::Refused("the gateway's token is not valid here");
 
+/// The old passwords and the tokens that the member must refuse.
+pub fn ended_by_now(directory: &Directory) -> BTreeSet<Credential> {
+    // A look that fails for lack of descriptors is tried again.
+    static BOOT: OnceLock<String> = OnceLock::new();
+    let boot = BOOT.get().or_else(|| boot_id().ok().map(|id| BOOT.get_or_init(|| id)));
+    directory.ended(boot.map_or("", String::as_str), Stopwatch::start().started_at())
+}
+
 pub struct Guests {
     keys: GuestKeys,
     directory: RefCell<DirectoryFile>,
-    /// The users that the agent lists, and when the machine booted by the orchestrator's clock.
-    listed: RefCell<(Users, Option<Duration>)>,
+    listed: RefCell<Directory>,
+    /// As of the last look.
+    ended: RefCell<BTreeSet<Credential>>,
     /// The tokens that have been used, and are still valid.
     in_use: RefCell<BTreeMap<TokenId, watch::Sender<Option<Rights>>>>,
     is_following: Cell<bool>,
@@ -58,12 +68,13 @@ impl Pass {
 
 impl Guests {
     pub fn new(launch: &MemberLaunch) -> Rc<Self> {
-        let (listed, in_use, is_following) = Default::default();
+        let (listed, ended, in_use, is_following) = Default::default();
         Rc::new(Self {
             keys: GuestKeys::new(&launch.peer_key),
             directory: DirectoryFile::new(launch).into(),
             links: Semaphore::new((open_file_limit() / 2).min(Semaphore::MAX_PERMITS)),
             listed,
+            ended,
             in_use,
             is_following,
         })
@@ -72,9 +83,9 @@ impl Guests {
     /// Reads the agent's list again. Once this returns, no request is taken by a token that the agent has struck out.
     pub fn catch_up(&self) {
         if let Some(directory) = self.directory.borrow_mut().read_if_changed() {
-            let of_this_boot = directory.booted.filter(|(boot, _)| boot_id().is_ok_and(|own| own == *boot));
-            self.listed.replace((directory.users, of_this_boot.map(|(_, booted)| booted)));
+            self.listed.replace(directory);
         }
+        self.ended.replace(ended_by_now(&self.listed.borrow()));
         self.in_use.borrow_mut().retain(|token, told| {
             let rights = self.rights_of(*token);
             told.send_if_modified(|known| std::mem::replace(known, rights) != rights);
@@ -83,9 +94,8 @@ impl Guests {
     }
 
     fn rights_of(&self, id: TokenId) -> Option<Rights> {
-        let (users, booted) = &*self.listed.borrow();
-        let wall = booted.map(|booted| booted.saturating_add(Stopwatch::start().started_at()));
-        users.rights_of(users.gateway_tokens.values().find(|token| token.id == id)?, wall)
+        let users = &self.listed.borrow().users;
+        users.rights_of(users.gateway_tokens.values().find(|token| token.id == id)?, &self.ended.borrow())
     }
 
     fn admit(self: &Rc<Self>, token: TokenId) -> Result<Pass, NetError> {

@@ -6,7 +6,11 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
+use ebb_api::CredentialClock;
+use ebb_protocol::countdowns::Majority;
 use jiff::Timestamp;
+
+use crate::core::{Now, credential_time};
 
 /// It runs faster or slower by this part, until it meets this machine's clock.
 const SLEW_ONE_IN: u32 = 10;
@@ -17,7 +21,16 @@ const AGREEMENT: Duration = Duration::from_secs(60);
 
 /// A clone is the same clock.
 #[derive(Clone, Default)]
-pub struct WallClock(Arc<Mutex<Inherited>>);
+pub struct WallClock(Arc<Mutex<Inherited>>, Arc<Mutex<Option<Verdict>>>);
+
+/// The core's last word on the keepers' clocks.
+#[derive(Clone, Copy)]
+struct Verdict {
+    majority: Majority,
+    /// When the core's monotonic clock read zero.
+    started: Instant,
+    known_since: Instant,
+}
 
 #[derive(Default)]
 struct Inherited {
@@ -31,6 +44,33 @@ struct Inherited {
 impl WallClock {
     fn inherited(&self) -> MutexGuard<'_, Inherited> {
         self.0.lock().expect("nothing panics under it")
+    }
+
+    fn verdict(&self) -> MutexGuard<'_, Option<Verdict>> {
+        self.1.lock().expect("nothing panics under it")
+    }
+
+    pub fn note_majority(&self, majority: Option<Majority>, started: Instant) {
+        let mut verdict = self.verdict();
+        let known_since = verdict.map_or_else(Instant::now, |it| it.known_since);
+        *verdict = majority.map(|majority| Verdict { majority, started, known_since });
+    }
+
+    /// How long ago the keepers' clocks became known.
+    pub fn known_for(&self) -> Duration {
+        self.verdict().map_or(Duration::ZERO, |it| it.known_since.elapsed())
+    }
+
+    /// This clock's time, and the clock by which credentials end.
+    pub fn read(&self) -> (Timestamp, CredentialClock) {
+        let (wall, verdict) = (self.now(), *self.verdict());
+        let time =
+            verdict.map(|it| credential_time(it.majority, Now { wall, monotonic: it.started.elapsed() }));
+        match time {
+            None => (wall, CredentialClock::Unknown),
+            Some(time) if time == wall => (wall, CredentialClock::Own),
+            Some(time) => (wall, CredentialClock::Keepers(time)),
+        }
     }
 
     pub fn follow(&self, leaders: Timestamp) {

@@ -21,6 +21,10 @@ impl Leader for Service {
         self.currency.is_established()
     }
 
+    fn local_laggards(&self, authorities: &str) -> Vec<String> {
+        self.local_gateways_without(authorities)
+    }
+
     async fn publish_trust(&self, authority: u64, trust: Trust) -> Result<()> {
         self.request(Request::PublishTrust { authority, trust }).await.map(drop)
     }

@@ -63,6 +63,7 @@ pub struct Service {
     pub operator: OperatorProgress,
     pub writer: Writer,
     pub currency: crate::access::Currency,
+    pub roll: std::sync::Mutex<crate::access::Roll>,
     /// Whether the store has heard of any `ebb up --from-copy`.
     pub are_copies_counted: tokio::sync::watch::Sender<bool>,
     pub programs_asked_for: crate::upgrades::AskedFor,
@@ -83,6 +84,7 @@ impl Service {
             programs_asked_for: Default::default(),
             operator: OperatorProgress::new(),
             currency: crate::access::Currency::new(),
+            roll: crate::access::Roll::new(std::time::Instant::now()).into(),
             are_copies_counted: Default::default(),
             writer,
         }
@@ -390,7 +392,7 @@ impl Service {
             self.collector.operator_on(name),
             self.operator.away_for(),
         );
-        status.warnings.extend(self.issuer.warning(&self.feed.read().objects));
+        status.warnings.extend(self.issuer.warning(self));
         self.add_ports_behind(&mut status);
         status.warnings.extend(self.collector.certificate_warning(name));
         let lacking = self.lack_of_keepers();

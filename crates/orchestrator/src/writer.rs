@@ -140,6 +140,7 @@ fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: 
             clock.1.settle(|time| core.has_deadlines_after(time));
             Decided { entries: core.tick(clock.now()), reply: None }
         });
+        clock.1.note_majority(core.majority_of_clocks(), clock.0);
         if decision.into_iter().chain(tick).any(|decision| decisions.send(decision).is_err()) {
             return;
         }

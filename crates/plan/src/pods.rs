@@ -33,5 +33,6 @@ pub fn directory(snapshot: &Snapshot) -> Directory {
         given_up: Default::default(),
         users: Default::default(),
         booted: None,
+        deadlines: Vec::new(),
     }
 }

@@ -3,11 +3,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
+use crate::countdowns::Credential;
 use crate::users::{Users, Verifier};
 
 /// No secret. A token that is made again under the same name has another.
@@ -62,9 +62,9 @@ impl GuestKeys {
 }
 
 impl Users {
-    /// `None` if it opens nothing. Without the orchestrator's time, a token with a lifetime may have ended.
-    pub fn rights_of(&self, token: &GatewayToken, wall: Option<Duration>) -> Option<Rights> {
-        let is_live = token.expires.is_none_or(|end| wall.is_some_and(|wall| wall.as_secs() < end));
+    /// `None` if it opens nothing.
+    pub fn rights_of(&self, token: &GatewayToken, ended: &BTreeSet<Credential>) -> Option<Rights> {
+        let is_live = !ended.contains(&Credential::Token(token.id));
         let users = token.users.iter().filter_map(|name| self.by_name.get(name));
         users.map(|user| if user.read_only { Rights::Read } else { Rights::Write }).max().filter(|_| is_live)
     }
@@ -74,11 +74,6 @@ impl Users {
         let own = self.by_name.iter().filter(|(name, _)| token.users.contains(*name));
         let by_name = Arc::new(own.map(|(name, user)| (name.clone(), user.clone())).collect());
         Users { by_name, gateway_tokens: Arc::default(), ..*self }
-    }
-
-    /// Whether a password or a token has an end, which a port needs the orchestrator's time to enforce.
-    pub fn have_an_end(&self) -> bool {
-        self.overlaps().next().is_some() || self.gateway_tokens.values().any(|it| it.expires.is_some())
     }
 }
 
@@ -98,12 +93,10 @@ mod tests {
         let gateway_tokens = Arc::new([("other".into(), token(&["app"], None))].into());
         let users = Users { by_name: Arc::new(by_name.into()), gateway_tokens, ..Users::default() };
         let rights = [&["reports"][..], &["reports", "app"], &["removed"]]
-            .map(|names| users.rights_of(&token(names, None), None));
+            .map(|names| users.rights_of(&token(names, None), &BTreeSet::new()));
         assert_eq!(rights, [Some(Rights::Read), Some(Rights::Write), None]);
 
-        let at =
-            |wall: Option<u64>| users.rights_of(&token(&["app"], Some(9)), wall.map(Duration::from_secs));
-        assert_eq!([Some(8), Some(9), None].map(at), [Some(Rights::Write), None, None]);
+        assert_eq!(users.rights_of(&token(&["app"], Some(9)), &[Credential::Token(TokenId(1))].into()), None);
 
         let shown = users.shown_to(&token(&["reports"], None));
         assert!(shown.by_name.keys().eq(["reports"]) && shown.gateway_tokens.is_empty());

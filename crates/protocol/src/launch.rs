@@ -82,6 +82,9 @@ pub struct Directory {
     /// While a password or a token has an end: the id of this machine's boot, and when that was by the orchestrator's clock, from 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub booted: Option<(String, std::time::Duration)>,
+    /// Each such end, from 1970, and the uptime of that boot at which it comes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub deadlines: Vec<((crate::countdowns::Credential, std::time::Duration), crate::Time)>,
 }
 
 impl Directory {

@@ -54,6 +54,9 @@ impl Configs {
         let roots = roots(&own.authorities)?;
         let key = certified(&(own.for_peers.clone() + &identity.key.0))?;
         let own_for_clients = Arc::new(CertifiedKey::new(chain(&own.for_clients)?, key.key.clone()));
+        // A guest may have been stopped during rotations, so it gets the cross-certificates that clients do.
+        let for_guests = [&key.cert[..1], &own_for_clients.cert[1..]].concat();
+        let for_guests = SingleCertAndKey::from(CertifiedKey::new(for_guests, key.key.clone()));
         let shown = Arc::new(SingleCertAndKey::from(key));
         let peers = WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone());
         let anyone = peers.clone().allow_unauthenticated().build().map_err(invalid)?;
@@ -65,7 +68,7 @@ impl Configs {
         Ok(Self {
             to_peers,
             for_peers: server(time, peers.clone(), shown.clone()),
-            for_guests: server(time, Arc::new(NoClientAuth), shown.clone()),
+            for_guests: server(time, Arc::new(NoClientAuth), Arc::new(for_guests)),
             for_own_clients: server(time, anyone, shown),
             for_clients: server(time, Arc::new(NoClientAuth), Arc::new(for_clients)),
             identity,

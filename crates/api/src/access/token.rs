@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use ebb_protocol::guests::TokenId;
 use ebb_protocol::users::Verifier;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Grant, RootKey};
+use super::{CallerRole, Grant, RootKey};
 use crate::{Error, Objects, RecordKey, Subject};
 
 /// The one in a new home's `token` file.
@@ -18,6 +19,7 @@ pub const SHARED_TOKEN: &str = "shared";
 pub const VIEWER_KEY: &str = "viewer-key";
 /// Stands in for a token's name where a command was given on a control machine.
 pub const CONTROL_MACHINE: &str = "control-machine";
+const MOST_REPLACED: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TokenCommand {
@@ -48,6 +50,9 @@ pub struct TokenRecord {
     pub expired: bool,
     /// Hosts bring the record to a new store, and must not be able to make up a token.
     pub signature: String,
+    /// The last few gateways' tokens of this name, newest first, so that their gateways can be told of their end.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaced: Vec<TokenId>,
 }
 
 impl TokenRecord {
@@ -62,8 +67,16 @@ impl TokenRecord {
             revoked: false,
             expired: false,
             signature: String::new(),
+            replaced: Vec::new(),
         };
         TokenRecord { signature: token.signature_by(key), ..token }
+    }
+
+    pub fn replacing(self, earlier: Option<&TokenRecord>) -> TokenRecord {
+        let last =
+            earlier.filter(|it| it.grant.role == CallerRole::Gateway).map(|it| TokenId::of(&it.verifier));
+        let before = earlier.into_iter().flat_map(|it| it.replaced.clone());
+        TokenRecord { replaced: last.into_iter().chain(before).take(MOST_REPLACED).collect(), ..self }
     }
 
     /// Without its signature, no edit makes it valid again.

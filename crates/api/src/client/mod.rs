@@ -86,12 +86,17 @@ impl Client {
     /// The time by the orchestrator's clock, once a watch has shown it. Every time in an object is by that clock, so
     /// that no two machines' clocks are ever compared.
     pub fn now(&self) -> jiff::Timestamp {
-        self.shown_time().unwrap_or_else(jiff::Timestamp::now)
+        self.clock.now().unwrap_or_else(jiff::Timestamp::now)
     }
 
-    /// The same, but never by this machine's clock.
-    pub fn shown_time(&self) -> Option<jiff::Timestamp> {
-        self.clock.now()
+    /// The time by which tokens and old passwords end, once the orchestrator has shown it.
+    pub fn credential_time(&self) -> Option<jiff::Timestamp> {
+        self.clock.for_credentials()
+    }
+
+    /// The same client with another login. Both show the same time.
+    pub fn with_login(&self, login: Login) -> Result<Client> {
+        Ok(Client { transport: self.transport.with_login(login)?, clock: self.clock.clone() })
     }
 
     /// A client of the orchestrator at `https://HOST:PORT`, or just `HOST:PORT`, or at several with commas between.
@@ -414,7 +419,7 @@ impl Client {
 
     pub async fn call_as_local_gateway(&self, call: LocalGatewayCall) -> Result<LocalGatewayAnswer> {
         let answer: LocalGatewayAnswer = self.query(Query::LocalGateway(call.into())).await?;
-        self.clock.set(answer.now);
+        self.clock.set(answer.now, answer.credential_clock);
         Ok(answer)
     }
 

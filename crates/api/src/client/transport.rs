@@ -24,13 +24,19 @@ pub(super) enum Repeat {
 pub(super) struct Transport {
     pub finder: Arc<Finder>,
     pub login: Arc<Login>,
+    file: Option<ControllerList>,
 }
 
 impl Transport {
     pub fn new(given: Vec<Location>, login: Login, file: Option<ControllerList>) -> Result<Self> {
         let given = given.into_iter().map(|location| Link::new(location, &login));
         let (given, login) = (given.collect::<Result<_>>()?, Arc::new(login));
-        Ok(Transport { finder: Arc::new(Finder::new(given, Arc::clone(&login), file)), login })
+        Ok(Transport { finder: Arc::new(Finder::new(given, Arc::clone(&login), file.clone())), login, file })
+    }
+
+    pub fn with_login(&self, login: Login) -> Result<Self> {
+        let given = self.finder.given.iter().map(|link| Location::clone(&link.location));
+        Transport::new(given.collect(), login, self.file.clone())
     }
 
     pub fn link_to(&self, controller: SocketAddr) -> Result<Link> {

@@ -10,6 +10,8 @@ pub struct Watch {
     filter: Filter,
     cursor: Cursor,
     objects: Objects,
+    /// The last step showed no time for credentials. The step that does counts as a change.
+    lacks_the_time: bool,
 }
 
 /// What a step of a watch changed.
@@ -23,7 +25,13 @@ pub struct Touched {
 
 impl Watch {
     pub(super) fn new(client: Client, filter: Filter) -> Self {
-        Watch { client, filter, cursor: Cursor::default(), objects: Objects::default() }
+        Watch {
+            client,
+            filter,
+            cursor: Cursor::default(),
+            objects: Objects::default(),
+            lacks_the_time: false,
+        }
     }
 
     /// Empty until the first step succeeds. After an error it is the last good copy.
@@ -39,8 +47,8 @@ impl Watch {
     /// though that costs a connection, and to call again after an error, which deserves a short pause.
     pub async fn next(&mut self) -> Result<Touched> {
         loop {
-            let touched = self.step(true).await?;
-            if touched != Touched::default() {
+            let (lacked_the_time, touched) = (self.lacks_the_time, self.step(true).await?);
+            if touched != Touched::default() || lacked_the_time && !self.lacks_the_time {
                 return Ok(touched);
             }
         }
@@ -54,7 +62,8 @@ impl Watch {
     async fn step(&mut self, wait: bool) -> Result<Touched> {
         let query = Query::Changes { filter: self.filter.clone(), after: self.cursor, wait };
         let delta: Delta = self.client.query(query).await?;
-        self.client.clock.set(delta.now);
+        self.client.clock.set(delta.now, delta.credential_clock);
+        self.lacks_the_time = delta.credential_clock == crate::CredentialClock::Unknown;
         if delta.reset {
             self.objects = Objects::default();
         }

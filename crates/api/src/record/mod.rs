@@ -229,6 +229,9 @@ pub struct Grave {
     /// One that it didn't finish, whose hold an operator must end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<crate::Restore>,
+    /// Its last users. Its backups may have some that it has ended since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub users: Option<crate::SavedUsers>,
 }
 
 /// A cluster's volumes. It is saved before a new one gets its folder.

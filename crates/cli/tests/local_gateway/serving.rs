@@ -205,3 +205,43 @@ fn histories_through_it_are_linearizable_across_a_shrink_in_which_every_pod_is_d
     });
     eprintln!("{:?}\n{:?}", check(load).counts, recorder.finish().unwrap());
 }
+
+#[test]
+fn an_upgrade_to_a_narrower_token_ends_the_connections_of_its_other_users() {
+    let ebb = Ebb::with_three_members(4);
+    let shop = text(&ebb.json("user add db shop")["url"]).to_owned();
+    let mut machine = Machine::serving(&ebb, "old", "default,shop");
+    let mut ended = machine.log_in("shop", &shop).unwrap();
+    let mut kept = machine.log_in("default", &ebb.endpoint("db")).unwrap();
+    let token = ebb.ok("token create new --role gateway --cluster db --user default");
+    fs::write(machine.file("token"), token).unwrap();
+    // The users' version is then the same in both programs, so it can't be what ends the connection.
+    assert_eq!(call(&mut ended, "INCR count"), Value::Integer(1));
+    signal(machine.process().id() as i32, Signal::USR2);
+    machine.await_log("the upgrade is done", 1);
+    assert!(!matches!(ended.call(&["INCR", "count"]), Ok(Value::Integer(_))));
+    assert_eq!(call(&mut kept, "INCR count"), Value::Integer(2));
+}
+
+#[test]
+fn a_stop_during_an_upgrade_is_obeyed() {
+    let ebb = Ebb::with_three_members(4);
+    let mut machine = Machine::serving(&ebb, "app", "default");
+    let pid = machine.process().id() as i32;
+    signal(pid, Signal::USR2);
+    machine.await_log("starting the new program", 1);
+    signal(pid, Signal::TERM);
+    assert!(eventually("it to stop", || machine.process().try_wait().unwrap()).success());
+}
+
+#[test]
+fn it_exits_once_its_tokens_name_is_given_to_another() {
+    let ebb = Ebb::with_three_members(4);
+    let mut machine = Machine::serving(&ebb, "app", "default");
+    let pid = machine.process().id() as i32;
+    signal(pid, Signal::STOP);
+    assert!(!ebb.json("token revoke app")["warnings"].to_string().contains("app@"));
+    ebb.ok("token create app --role gateway --cluster db --user default");
+    signal(pid, Signal::CONT);
+    assert_eq!(eventually("it to exit", || machine.process().try_wait().unwrap()).code(), Some(3));
+}

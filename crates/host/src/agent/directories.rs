@@ -3,7 +3,7 @@
 //! After a mass restart nobody finds anybody without this, and that is when the disk is busiest. So members read
 //! a copy in the host's memory, and the one on disk, which is for after a reboot, follows at its own pace.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,6 +28,10 @@ pub(super) struct Directories {
     host: HostDir,
     memory: Memory,
     saver: Saver<Directory>,
+    boot: String,
+    published: BTreeMap<ClusterId, Directory>,
+    /// Their members refuse whatever has an end, until the agent has heard the time.
+    undated: BTreeSet<ClusterId>,
 }
 
 fn cluster_of(path: &Path) -> Option<ClusterId> {
@@ -52,9 +56,9 @@ fn save(path: &Path, directory: &Directory) -> Result<()> {
     [&Directory::spare_of(path), path].into_iter().try_for_each(|path| files::save(path, &json))
 }
 
-fn booted(now: Timestamp) -> Option<(String, Duration)> {
+fn booted(now: Timestamp) -> Option<Duration> {
     let now = Duration::try_from(now.as_duration()).ok()?;
-    Some((boot_id().ok()?, now.checked_sub(Uptime::current().ok()?.uptime_duration())?))
+    now.checked_sub(Uptime::current().ok()?.uptime_duration())
 }
 
 impl Directories {
@@ -66,8 +70,10 @@ impl Directories {
         let saver = Saver::start(save, move |path, saved: Option<&Directory>| {
             cluster_of(path).inspect(|id| agent.reporter.saved_users(*id, saved.map(|it| it.users.version)));
         })?;
-        let directories = Directories { host, memory, saver };
-        for (id, left) in directories.left() {
+        let (boot, published, undated) = (boot_id()?, BTreeMap::new(), BTreeSet::new());
+        let mut directories = Directories { host, memory, saver, boot, published, undated };
+        directories.published = directories.left();
+        for (id, left) in directories.published.clone() {
             let path = directories.host.directory(id);
             let (copies, json) = ([Directory::spare_of(&path), path.clone()], encode(&left));
             if !copies.iter().all(|copy| fs::read(copy).is_ok_and(|it| it == json)) {
@@ -88,10 +94,21 @@ impl Directories {
         Some(Directory::copy_in(&folder, on_disk))
     }
 
-    /// `now` is the orchestrator's time.
-    pub fn publish(&mut self, cluster: ClusterId, mut directory: Option<Directory>, now: Timestamp) {
-        if let Some(directory) = directory.as_mut().filter(|it| it.users.have_an_end()) {
-            directory.booted = booted(now);
+    /// Begins the counts that have waited for the time.
+    pub fn date(&mut self, now: Timestamp) {
+        for cluster in std::mem::take(&mut self.undated) {
+            self.publish(cluster, self.published.get(&cluster).cloned(), Some(now));
+        }
+    }
+
+    /// `now` is the time by which credentials end.
+    pub fn publish(&mut self, cluster: ClusterId, mut directory: Option<Directory>, now: Option<Timestamp>) {
+        let last = self.published.remove(&cluster);
+        if let Some(directory) = &mut directory {
+            if !directory.count_down(last.as_ref(), &self.boot, now.and_then(booted)) {
+                self.undated.insert(cluster);
+            }
+            self.published.insert(cluster, directory.clone());
         }
         let on_disk = self.host.directory(cluster);
         if let Some(copy) = self.in_memory(&on_disk)

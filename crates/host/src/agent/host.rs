@@ -100,6 +100,9 @@ impl Host {
         let actions = self.core.sync(objects, touched);
         let stopped_any = actions.iter().any(|action| matches!(action, Action::Stop(_)));
         self.carry_out(actions, objects);
+        if let Some(now) = self.agent.client.credential_time() {
+            self.directories.date(now);
+        }
         self.step += 1;
         let (agent, step) = (self.agent.clone(), self.step);
         let ending = Vec::from_iter(self.ending.iter().map(|(_, ended)| ended.clone()));
@@ -135,7 +138,7 @@ impl Host {
                     self.ending.extend(self.folders.remove(&uid).map(|(name, folder)| (name, folder.stop())));
                 }
                 Action::Publish(cluster, directory) => {
-                    self.directories.publish(cluster, directory, self.agent.client.now())
+                    self.directories.publish(cluster, directory, self.agent.client.credential_time())
                 }
                 Action::Delete(volume) => self.delete(objects, volume),
                 Action::Spare(Volume { metadata, .. }) => {

@@ -142,6 +142,7 @@ impl Reporter {
             users: state.users.clone().into_iter().collect(),
             disk: state.disk.take(),
             processors: state.processors.take(),
+            clock: Some(jiff::Timestamp::now()),
             pods,
             removed: state.removed.clone(),
         }

@@ -5,6 +5,7 @@ use std::io::{IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, BufMut};
@@ -19,6 +20,10 @@ use rustix::process::{Signal, kill_process};
 
 const HEAD_BYTES: usize = 1 + 4 + 4;
 const CONTROL_BYTES: usize = rustix::cmsg_space!(ScmRights(1));
+/// Set in the byte with which a successor says that it is ready, unless it is of release 0.6.0 or before.
+const TAKES_BLOCKED_SIGNALS: u8 = 0x80;
+/// A receiver that reads nothing for this long has hung.
+const SENT_WITHIN: Duration = Duration::from_secs(60);
 
 pub(super) struct Channel(UnixStream);
 
@@ -37,6 +42,7 @@ impl From<Channel> for OwnedFd {
 impl Channel {
     pub fn pair() -> Result<(Channel, OwnedFd)> {
         let (own, other) = UnixStream::pair()?;
+        [&own, &other].iter().try_for_each(|end| end.set_write_timeout(Some(SENT_WITHIN)))?;
         Ok((Channel(own), other.into()))
     }
 
@@ -92,10 +98,13 @@ impl Channel {
     }
 
     pub fn say_ready(&self) -> Result<()> {
-        Ok((&self.0).write_all(&[format::committed()])?)
+        Ok((&self.0).write_all(&[format::committed() | TAKES_BLOCKED_SIGNALS])?)
     }
 
-    pub fn await_ready(&self) -> Result<()> {
-        Ok((&self.0).read_exact(&mut [0])?)
+    /// Returns whether the successor's program, as a local gateway, obeys signals that are blocked as it starts.
+    pub fn await_ready(&self) -> Result<bool> {
+        let mut said = [0];
+        (&self.0).read_exact(&mut said)?;
+        Ok(said[0] & TAKES_BLOCKED_SIGNALS != 0)
     }
 }

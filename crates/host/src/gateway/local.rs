@@ -5,6 +5,7 @@
 
 mod permit;
 mod settings;
+mod signals;
 mod upgrade;
 
 use std::collections::BTreeMap;
@@ -16,13 +17,13 @@ use ebb_gateway::server::{Access, Entrance, Gateway, Limits, Members, Role, Serv
 use ebb_protocol::format;
 use ebb_protocol::traffic::Inquiry;
 use ebb_tls::Keyring;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 
 use self::permit::Permits;
 pub use self::settings::Settings;
+use self::signals::Signals;
 use self::upgrade::Predecessor;
 use super::logins::Logins;
 use super::{REPORT_EVERY, stop};
@@ -42,40 +43,47 @@ struct Local {
 /// Returns after `SIGTERM`, or with an error once its token has ended.
 pub fn run(settings: Settings) -> Result<()> {
     limits::raise();
+    signals::block()?;
     crate::block_on(async {
-        let mut upgrade = signal(SignalKind::user_defined2())?;
-        let (local, predecessor) = Local::start(settings).await?;
-        let (mut terminate, mut interrupt) =
-            (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let (signals, mut predecessor) = (Signals::watch()?, Predecessor::find()?);
+        // A successor has clients to answer before it stops.
+        let is_first = predecessor.is_none();
+        let local = tokio::select! {
+            local = Local::start(settings, predecessor.as_mut()) => local?,
+            () = signals.until_stopped(), if is_first => return Ok(()),
+        };
         let serve = async {
             if let Some(predecessor) = predecessor
-                && local.succeed(predecessor).await?.is_break()
+                && local.succeed(predecessor, &signals).await?.is_break()
             {
                 return Ok(());
             }
             loop {
                 tokio::select! {
-                    _ = terminate.recv() => break,
-                    _ = interrupt.recv() => break,
-                    _ = upgrade.recv() => warn!("going on with this program: {:#}", local.upgrade().await?),
+                    biased;
+                    () = signals.until_stopped() => break,
+                    asked = signals.next_upgrade() => asked?,
                 }
+                let failure = local.upgrade(&signals).await?;
+                warn!("going on with this program: {failure:#}");
             }
             stop(&local.services).await;
             Ok(())
         };
         let meters = watch::Sender::new([(local.settings.cluster.clone(), local.service().meter())].into());
+        let client = local.permits.client();
         tokio::select! {
             stopped = serve => stopped,
             ended = local.follow() => Err(ended.into()),
-            never = local.logins.end_overlaps(&local.permits.client, meters.subscribe()) => never,
+            never = local.logins.end_overlaps(&client, meters.subscribe()) => never,
             never = local.logins.keep_certificate(&local.settings.home) => never,
         }
     })
 }
 
 impl Local {
-    async fn start(settings: Settings) -> Result<(Local, Option<Predecessor>)> {
-        let (folder, mut predecessor) = (settings.folder(), Predecessor::find()?);
+    async fn start(settings: Settings, mut predecessor: Option<&mut Predecessor>) -> Result<Local> {
+        let folder = settings.folder();
         let (listener, lock) = match predecessor.as_mut().and_then(|it| it.port.take()) {
             Some(inherited) => inherited,
             None => {
@@ -88,7 +96,7 @@ impl Local {
         };
         let logins = Logins::new(&folder);
         let permits = Permits::open(&settings, folder.clone(), predecessor.is_some()).await?;
-        logins.hear(&permits.client);
+        logins.hear(&permits.client());
         let permit = permits.current();
         let why = format!("{} has `tls: {{clients: required}}`", settings.cluster);
         settings.need_tls_if(permit.users.need_tls && predecessor.is_none(), &why)?;
@@ -114,7 +122,7 @@ impl Local {
         service.set_divided(predecessor.is_some());
         info!("serving {} at {address}, with ebb {}", settings.cluster, format::build().version);
         let services = [(settings.cluster.clone(), service)].into();
-        Ok((Local { settings, permits, logins, gateway, services, lock }, predecessor))
+        Ok(Local { settings, permits, logins, gateway, services, lock })
     }
 
     fn service(&self) -> &Service {
@@ -126,6 +134,7 @@ impl Local {
         let (meter, mut findings, mut last_error) = (self.service().meter(), Vec::new(), None);
         loop {
             let (began, users) = (Instant::now(), self.permits.saved_users().min(meter.users_version()));
+            let authorities = self.permits.authorities();
             let report = meter.read().await.zip(meter.inquire(&Inquiry::Traffic).await);
             let report = report.map(|(metrics, found)| LocalGatewayReport {
                 metrics,
@@ -133,12 +142,13 @@ impl Local {
                 users,
                 certificate_problem: self.logins.certificate_problem.borrow().clone(),
                 newest_format: *format::build().formats.end(),
+                authorities: Some(authorities.clone()),
             });
             match self.permits.renew(report, std::mem::take(&mut findings)).await {
                 Ok(inquiries) => {
                     last_error = None;
                     self.logins.reported_at.set(Some(Instant::now()));
-                    self.logins.hear(&self.permits.client);
+                    self.logins.hear(&self.permits.client());
                     self.service().set_members(members(&self.settings, &self.permits));
                     for (id, inquiry) in inquiries {
                         findings.extend(meter.inquire(&inquiry).await.map(|found| (id, found)));
@@ -150,8 +160,11 @@ impl Local {
                 }
                 Err(_) => {}
             }
-            // A command waits for findings, and for news of the users that it has changed.
-            if findings.is_empty() && self.permits.saved_users() == users {
+            // A command waits for findings, and for news of the users or the key that it has changed.
+            if findings.is_empty()
+                && self.permits.saved_users() == users
+                && self.permits.authorities() == authorities
+            {
                 sleep(REPORT_EVERY.mul_f64(rand::random_range(0.75..1.0)).saturating_sub(began.elapsed()))
                     .await;
             }

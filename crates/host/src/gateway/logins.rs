@@ -57,7 +57,7 @@ impl Logins {
 
     /// Takes the time that the orchestrator has just shown.
     pub(super) fn hear(&self, client: &Client) {
-        let Some(now) = client.shown_time() else { return };
+        let Some(now) = client.credential_time() else { return };
         self.clock.borrow_mut().set(now);
         // Counts that began by the note begin again.
         if !self.has_heard.replace(true) {
@@ -68,7 +68,9 @@ impl Logins {
     /// Waits until it knows the time, if it can. An upgrade restarts the orchestrator just as it replaces the endpoint.
     pub(super) async fn await_time(&self, client: &Client, mut watch: Watch) {
         let ask = async {
-            while !self.knows_the_time() && watch.refresh().await.is_err() {
+            while !self.knows_the_time()
+                && (watch.refresh().await.is_err() || client.credential_time().is_none())
+            {
                 sleep(ASK_EVERY).await;
             }
         };

@@ -14,7 +14,7 @@ use std::io::stdin;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use ebb_api::Client;
 use ebb_gateway::server::{Meter, Passed, Service};
 use futures::future::{join_all, try_join_all};
@@ -179,7 +179,7 @@ impl Front {
                 let steps = async {
                     let channel = self.start_successor(&follower.unit, &next.program).await?;
                     self.has_let_go.set(true);
-                    pass_clients(&self.services, &self.lock, channel).await
+                    pass_clients(&self.services, &self.lock, channel, sleep(PASSED_WITHIN)).await
                 };
                 if let Err(error) = steps.await {
                     follower.note_failure(next, error).await;
@@ -231,7 +231,7 @@ impl Front {
             listeners
                 .iter()
                 .try_for_each(|(cluster, listener, body)| channel.send(listener, cluster, body))?;
-            channel.await_ready().map(|()| channel)
+            channel.await_ready().map(|_| channel)
         });
         let failure = match timeout(READY_WITHIN, open).await {
             Ok(Ok(channel)) => return Ok(channel),
@@ -244,10 +244,12 @@ impl Front {
     }
 }
 
+/// Fails only if the successor does. The connections that are left once `patience` returns end with this program.
 pub(super) async fn pass_clients(
     services: &BTreeMap<String, Service>,
     lock: &File,
     channel: Channel,
+    patience: impl Future<Output = ()>,
 ) -> Result<()> {
     let (sender, mut leaving) = mpsc::unbounded_channel();
     for (cluster, service) in services {
@@ -257,7 +259,7 @@ pub(super) async fn pass_clients(
     let send = off_thread(move || {
         let mut count = 0;
         while let Some(Some((cluster, Passed { socket, state }, _turn))) = leaving.blocking_recv() {
-            channel.send(&socket, &cluster, &state).context("ended as it took the clients over")?;
+            channel.send(&socket, &cluster, &state).context("ended or hung as it took the clients over")?;
             count += 1;
         }
         Ok(count)
@@ -267,7 +269,6 @@ pub(super) async fn pass_clients(
         let sender = &sender;
         let each = services.iter().map(|(cluster, service)| async move {
             while !(service.is_empty().await && service.has_saved_its_watches()) {
-                ensure!(began.elapsed() < PASSED_WITHIN, "didn't get every client within {PASSED_WITHIN:?}");
                 sleep(POLL).await;
             }
             // Every message has a descriptor. Without this one, the successor waits for the end.
@@ -275,13 +276,15 @@ pub(super) async fn pass_clients(
                 let nothing = Passed { socket: lock.into(), state: Vec::new() };
                 sender.send(Some((format!("{cluster}{ALL_PASSED}"), nothing, None)))?;
             }
-            Ok(())
+            anyhow::Ok(())
         });
-        try_join_all(each).await?;
+        tokio::select! {
+            emptied = try_join_all(each) => drop(emptied?),
+            () = patience => warn!("closing the connections that haven't moved in {:.0?}", began.elapsed()),
+        }
         Ok(sender.send(None)?)
     };
-    let passing = timeout(2 * PASSED_WITHIN, async { tokio::try_join!(send, empty) });
-    let (count, ()) = passing.await.context("hung as it took the clients over")??;
+    let (count, ()) = tokio::try_join!(send, empty)?;
     info!("passed {count} connections on in {:.1?}", began.elapsed());
     Ok(())
 }

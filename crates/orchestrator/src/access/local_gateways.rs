@@ -1,14 +1,84 @@
-//! What a gateway on an application's machine is told, and what it is believed in.
+//! What a gateway on an application's machine is told, and what it is believed in, and what waits for it.
+
+use std::collections::BTreeMap;
+use std::sync::MutexGuard;
+use std::time::{Duration, Instant};
 
 use ebb_api::{
     Caller, Error, GatewayName, GatewayReport, Grant, LocalGatewayAnswer, LocalGatewayCall, Permit, Result,
-    validate_name,
+    validate_name, words,
 };
 use ebb_protocol::format;
 use ebb_protocol::guests::{GuestKeys, TokenId};
+use ebb_protocol::users::{Users, Verifier};
+use tokio::time::sleep;
 
 use super::Access;
-use crate::lookup;
+use super::roll::{LocalGateway, Roll};
+use crate::{lookup, service::Service};
+
+const ROLL_POLL: Duration = Duration::from_millis(50);
+
+impl Service {
+    fn roll(&self) -> MutexGuard<'_, Roll> {
+        self.roll.lock().expect("a panic ends the process")
+    }
+
+    /// Of the chosen clusters, those that have tokens for gateways.
+    fn users_with_tokens(&self, is_chosen: impl Fn(&str) -> bool) -> Vec<Users> {
+        let secrets = &self.feed.read().objects.secrets;
+        let chosen =
+            secrets.iter().filter(|(name, it)| is_chosen(name) && !it.users.gateway_tokens.is_empty());
+        chosen.map(|(_, it)| it.users.clone()).collect()
+    }
+
+    pub(super) fn local_gateways(&self, is_chosen: impl Fn(&str) -> bool) -> BTreeMap<String, LocalGateway> {
+        let lists = self.users_with_tokens(is_chosen);
+        lists.iter().flat_map(|users| self.roll().of(users, Instant::now())).collect()
+    }
+
+    fn is_roll_complete(&self, is_chosen: impl Fn(&str) -> bool) -> bool {
+        self.users_with_tokens(is_chosen).iter().all(|users| self.roll().is_complete(users, Instant::now()))
+    }
+
+    pub(super) async fn until_roll_is_complete(&self, is_chosen: impl Fn(&str) -> bool) {
+        while !self.is_roll_complete(&is_chosen) {
+            sleep(ROLL_POLL).await;
+        }
+    }
+
+    pub(super) fn note_new_gateway_token(&self, token: &str) {
+        self.roll().note_new_token(TokenId::of(&Verifier::of(token)), Instant::now());
+    }
+
+    /// In words, those that may trust other authorities than these.
+    pub fn local_gateways_without(&self, authorities: &str) -> Vec<String> {
+        let (wanted, mut gateways) = (Verifier::of(authorities), self.local_gateways(|_| true));
+        gateways.retain(|_, it| it.authorities.as_ref().is_some_and(|own| *own != wanted));
+        let unheard =
+            (!self.is_roll_complete(|_| true)).then(|| "any local gateways that have yet to call".into());
+        gateways.into_keys().chain(unheard).collect()
+    }
+
+    /// Before a finalize, which commits this program's newest format.
+    pub(super) async fn check_local_gateways_can_follow(&self) -> Result<()> {
+        let newest = *format::build().formats.end();
+        if format::committed() == newest {
+            return Ok(());
+        }
+        self.until_roll_is_complete(|_| true).await;
+        let mut earlier = self.local_gateways(|_| true);
+        earlier.retain(|_, it| it.newest_format.is_some_and(|own| own < newest));
+        if earlier.is_empty() {
+            return Ok(());
+        }
+        Err(Error::refused(format!(
+            "that would cut off the local gateways {}, which run an earlier program; replace their files and send \
+             them SIGUSR2, or revoke their tokens",
+            words::list(earlier.keys())
+        )))
+    }
+}
 
 impl Access<'_> {
     /// For a caller whose token is valid. Its report counts only for that token and its cluster.
@@ -19,7 +89,21 @@ impl Access<'_> {
     ) -> Result<(LocalGatewayAnswer, Option<GatewayReport>)> {
         validate_name("machine", &machine)?;
         let (service, permit) = (self.service, self.permit_for(&grant.name, &cluster)?);
-        let from = GatewayName::Local(format!("{}@{machine}", grant.name));
+        let (name, token) = (format!("{}@{machine}", grant.name), permit.token);
+        let gateway = match &report {
+            Some(it) => LocalGateway {
+                token,
+                users: it.users,
+                authorities: it.authorities.clone(),
+                newest_format: Some(it.newest_format),
+            },
+            // It is about to serve by this permit.
+            None => {
+                LocalGateway { token, users: permit.users.version, authorities: None, newest_format: None }
+            }
+        };
+        service.roll().note(name.clone(), gateway, Instant::now());
+        let from = GatewayName::Local(name);
         findings.into_iter().for_each(|(id, findings)| service.inquiries.answer(id, findings));
         // One that is only starting would take them from a predecessor, and not answer.
         let inquiries = if report.is_some() { service.inquiries.collect(&from) } else { Vec::new() };
@@ -34,7 +118,8 @@ impl Access<'_> {
             process: None,
             metrics_address: None,
         });
-        Ok((LocalGatewayAnswer { permit, now: service.feed.now(), inquiries }, report))
+        let (now, credential_clock) = service.feed.clocks();
+        Ok((LocalGatewayAnswer { permit, now, credential_clock, inquiries }, report))
     }
 
     fn permit_for(&self, name: &str, cluster: &str) -> Result<Permit> {

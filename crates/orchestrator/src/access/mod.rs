@@ -2,16 +2,19 @@
 
 mod local_gateways;
 mod ports;
+mod roll;
 mod tokens;
 mod users;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::core::policy;
 use ebb_api::{
     AuditOutcome, AuditRow, Caller, Command, Error, ErrorKind, Grant, Need, Outcome, Request, Result,
-    Selection, TokenCommand,
+    Selection, TokenCommand, UpgradeCommand,
 };
+pub use roll::Roll;
 pub use tokens::{Currency, HomeTokens};
 
 use crate::{core::Author, service::Service};
@@ -92,13 +95,24 @@ impl Access<'_> {
             _ => None,
         };
         let needing_tls = self.service.clusters_that_need_tls();
-        let mut outcome = self.service.command(command.clone(), self.author(&grant), dry_run).await;
+        let outcome = async {
+            if matches!(command.inner(), Command::Upgrade(UpgradeCommand::Finalize)) {
+                self.service.check_local_gateways_can_follow().await?;
+            }
+            self.service.command(command.clone(), self.author(&grant), dry_run).await
+        };
+        let mut outcome = outcome.await;
         // Its transaction judged the right again, and may have been what refused it.
         if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Refused) {
             self.permit(&need_of(&command)).await?;
         }
         if let Some(outcome) = outcome.as_mut().ok().filter(|_| !dry_run) {
-            let changed = match command.inner() {
+            if let (Command::Token(TokenCommand::CreateForGateways { .. }), Some(token)) =
+                (command.inner(), &outcome.secret)
+            {
+                self.service.note_new_gateway_token(token);
+            }
+            let changed: BTreeSet<String> = match command.inner() {
                 Command::User { cluster, .. } => [cluster.clone()].into(),
                 Command::Apply { manifests, .. } => {
                     let applied = manifests.iter().map(|it| it.metadata.name.clone()).collect();
@@ -106,6 +120,10 @@ impl Access<'_> {
                 }
                 _ => scope.into_iter().map(|it| it.cluster).collect(),
             };
+            // Only members act on a change of tokens.
+            if !matches!(command.inner(), Command::Token(_)) {
+                self.service.until_roll_is_complete(|cluster| changed.contains(cluster)).await;
+            }
             let behind =
                 futures::future::join_all(changed.iter().map(|it| self.service.await_users(it))).await;
             outcome.warnings.extend(behind.into_iter().flatten());

@@ -17,15 +17,16 @@ const LATECOMERS_POLL: Duration = Duration::from_millis(500);
 const EARLIEST: u64 = 1;
 
 impl Service {
-    /// Silent ones too. A host's gateway serves on after its last member has left.
+    /// Silent ones too, unless they are local. A host's gateway serves on after its last member has left.
     pub fn gateways_of(&self, cluster: &str) -> BTreeSet<GatewayName> {
+        let local = self.local_gateways(|it| it == cluster).into_keys().map(GatewayName::Local);
         let objects = &self.feed.read().objects;
         let serving = objects.hosts.iter().filter(|(_, host)| {
             let may_serve = host.gateway.clients_of(cluster).is_some() || is_unknown(host);
             may_serve && !host.forgotten && !host.gateway.is_sealed()
         });
         let hosts = serving.map(|(name, _)| name).chain(objects.volumes_of(cluster).map(|(_, it)| &it.host));
-        let mut gateways = BTreeSet::from_iter(hosts.cloned().map(GatewayName::Host));
+        let mut gateways = BTreeSet::from_iter(hosts.cloned().map(GatewayName::Host).chain(local));
         if let Some(endpoint) = objects.clusters.get(cluster).and_then(|it| it.endpoint) {
             gateways.insert(GatewayName::Endpoint(endpoint.ip()));
             gateways.extend(self.relay.endpoint_ips.borrow().iter().copied().map(GatewayName::Endpoint));
@@ -40,7 +41,10 @@ impl Service {
 
     /// The version of the users that each is known to have saved. A host's counts for its members' own ports too.
     fn saved_users(&self, cluster: &str) -> BTreeMap<GatewayName, Option<u64>> {
-        let reported = BTreeMap::from_iter(self.collector.users_versions(cluster));
+        let mut reported = BTreeMap::from_iter(self.collector.users_versions(cluster));
+        reported.retain(|gateway, _| !matches!(gateway, GatewayName::Local(_)));
+        let local = self.local_gateways(|it| it == cluster).into_iter();
+        reported.extend(local.map(|(name, it)| (GatewayName::Local(name), it.users)));
         let gateways = self.gateways_of(cluster).into_iter().chain(reported.keys().cloned());
         let objects = &self.feed.read().objects;
         let if_silent = objects.secrets.get(cluster).filter(|it| it.are_users_awaited).map(|_| EARLIEST);

@@ -10,9 +10,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ebb_api::{
-    Caller, CallerRole, Error, ErrorKind, FIRST_TOKEN, Grant, Objects, Request, Result, Right, RootKey,
-    SHARED_TOKEN, TokenRecord, TokenRow, TokenState, VIEWER_KEY, Viewer,
+    Caller, CallerRole, CredentialClock, Error, ErrorKind, FIRST_TOKEN, Grant, Objects, Request, Result,
+    Right, RootKey, SHARED_TOKEN, TokenRecord, TokenRow, TokenState, VIEWER_KEY, Viewer,
 };
+use ebb_protocol::guests::TokenId;
 use ebb_protocol::users::Verifier;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -162,16 +163,27 @@ impl Access<'_> {
         let is_believed = is_sure
             || *right == Right::Connect
             || matches!(right, Right::Page | Right::View) && self.service.has_the_last_revocation();
-        let validity = state
-            .check(&grant.name)
-            .and_then(|()| if is_believed { Ok(()) } else { Err(Error::refused(doubt())) });
+        // A gateway exits when it is told of an expiry, so this controller's clock alone must not be the cause.
+        let is_in_doubt = match state {
+            TokenState::Valid => !is_believed,
+            TokenState::Expired => {
+                self.service.feed.clocks().1 == CredentialClock::Unknown
+                    && !self.service.feed.read().objects.token(&grant.name).is_some_and(|it| it.expired)
+            }
+            TokenState::Revoked => false,
+        };
+        let validity = if is_in_doubt { Err(Error::refused(doubt())) } else { state.check(&grant.name) };
         Ok((grant, validity))
     }
 
     fn find(&self, shown: &Verifier) -> Option<(Grant, TokenState)> {
-        let (view, now) = (self.service.feed.read(), self.service.feed.now());
+        let (view, now) = (self.service.feed.read(), self.service.feed.credential_time());
         let mut tokens = self.home_tokens.all(&view.objects);
-        let token = tokens.find(|it| it.verifier == *shown || it.page_verifier == *shown)?;
+        let Some(token) = tokens.find(|it| it.verifier == *shown || it.page_verifier == *shown) else {
+            let id = TokenId::of(shown);
+            let successor = view.objects.tokens().find(|it| it.replaced.contains(&id))?;
+            return Some((Grant::new(&successor.grant.name, CallerRole::Gateway), TokenState::Revoked));
+        };
         let is_page_key = token.verifier != *shown;
         let role = if is_page_key { CallerRole::Page } else { token.grant.role };
         Some((Grant { role, ..token.grant.clone() }, self.home_tokens.state(token, &view.objects, now)))
@@ -190,7 +202,7 @@ impl Access<'_> {
     }
 
     pub fn tokens(&self) -> Vec<TokenRow> {
-        let (view, now) = (self.service.feed.read(), self.service.feed.now());
+        let (view, now) = (self.service.feed.read(), self.service.feed.credential_time());
         let tokens = self.home_tokens.all(&view.objects);
         let valid = tokens.filter(|it| self.home_tokens.state(it, &view.objects, now) == TokenState::Valid);
         valid
@@ -207,7 +219,7 @@ impl Access<'_> {
         if !self.service.currency.is_established() {
             return Err(Error::refused("the orchestrator doesn't know yet which tokens are valid"));
         }
-        let (view, now) = (self.service.feed.read(), self.service.feed.now());
+        let (view, now) = (self.service.feed.read(), self.service.feed.credential_time());
         let may_read = |it: &&TokenRecord| it.grant.has(&Right::Page) && it.grant.selector.is_none();
         let tokens = self.home_tokens.all(&view.objects).filter(may_read);
         let valid = tokens.filter(|it| self.home_tokens.state(it, &view.objects, now) == TokenState::Valid);

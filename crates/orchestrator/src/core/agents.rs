@@ -158,6 +158,7 @@ impl Transaction<'_> {
             return Err(not_joined(name));
         }
         self.core.heard.insert(name.clone(), self.now.monotonic);
+        report.clock.into_iter().for_each(|time| self.note_clock(name, time));
         let has_saved_more = self.core.saved.insert(name.clone(), report.saved) != Some(report.saved);
         self.concerns_keepers |= has_saved_more && self.objects().is_keeper(name);
         if let Some(host) = self.objects().hosts.get(name).filter(|host| !host.ready).cloned() {

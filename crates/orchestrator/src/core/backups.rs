@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use ebb_api::{
     BackupOutcome, BackupRequest, Cluster, Error, Manifest, Outcome, RecordKey, RequestRecord, Restore,
-    Result, SavedUsers, Subject,
+    Result, SavedUsers, Secret, Subject,
 };
 use ebb_protocol::backup::Location;
 use ebb_protocol::{COPIES, ClusterId};
@@ -86,6 +86,35 @@ impl Transaction<'_> {
         self.check_is_saved(&RecordKey::Cluster(id))
     }
 
+    /// `None` for a copy, whose users may be older than those in its original's backups.
+    pub(super) fn users_for_restores(&self, cluster: &Cluster) -> Option<SavedUsers> {
+        let secret = self.objects().secrets.get(cluster.name());
+        secret.filter(|_| !cluster.requests.backup_places.is_copy).map(Secret::saved_users)
+    }
+
+    /// A backup learns of a change of users late, or never. So the cluster that was backed up has the last word.
+    fn still_valid(&self, mut saved: SavedUsers, original: ClusterId) -> Result<SavedUsers> {
+        if saved.is_empty() {
+            return Ok(saved);
+        }
+        self.check_no_request_is_missed()?;
+        let latest =
+            match (self.cluster_by_id(original), self.objects().subject(&RecordKey::Cluster(original))) {
+                // Either may be the later, so a user stays only if both have the password.
+                (Some(copy), _) if copy.requests.backup_places.is_copy => {
+                    let own = self.objects().secrets[copy.name()].saved_users();
+                    saved.retain(|name, user| own.get(name) == Some(user));
+                    None
+                }
+                (Some(cluster), _) => self.users_for_restores(cluster),
+                (None, Some(Subject::Grave(grave))) => grave.users.clone(),
+                (None, _) => None,
+            };
+        let Some(mut latest) = latest else { return Ok(saved) };
+        latest.retain(|name, _| saved.contains_key(name));
+        Ok(latest)
+    }
+
     pub(super) fn restore(
         &mut self,
         mut manifest: Manifest,
@@ -100,6 +129,7 @@ impl Transaction<'_> {
             )));
         }
         Location::parse(&restore.from).map_err(Error::invalid)?;
+        let users = self.still_valid(users, restore.cluster)?;
         // Labels decide who may read a cluster, and older backups lack them.
         let original = self.objects().clusters.values().find(|it| it.id == restore.cluster);
         manifest.metadata.labels.extend(original.into_iter().flat_map(|it| it.metadata.labels.clone()));

@@ -376,6 +376,7 @@ impl Transaction<'_> {
                 next_member: cluster.state.next_member,
                 last_request: cluster.requests.number(),
                 restore: cluster.requests.restore.clone().filter(|it| it.hold.is_some()),
+                users: self.users_for_restores(cluster),
             },
         };
         self.set_record(Subject::Grave(grave.clone()));

@@ -127,6 +127,7 @@ impl Transaction<'_> {
                     next_member: Default::default(),
                     last_request: 0,
                     restore: None,
+                    users: None,
                 }));
             }
         }

@@ -11,6 +11,7 @@ mod agents;
 mod archive;
 mod audit;
 mod backups;
+mod clocks;
 mod commands;
 mod conversion;
 mod copies;
@@ -61,6 +62,7 @@ pub use self::selection::select;
 pub(crate) use agents::not_joined;
 pub use archive::Page;
 pub(crate) use audit::{AuditEntry, clusters_in};
+pub(crate) use clocks::credential_time;
 pub use commands::clusters_to_observe;
 pub use destroy::last_look;
 use ebb_api::{
@@ -166,6 +168,7 @@ pub struct Core {
     upgrade: upgrade::Progress,
     token_ends: countdowns::Countdowns<String>,
     overlap_ends: countdowns::Countdowns<ebb_protocol::users::Verifier>,
+    clocks: clocks::Clocks,
 }
 
 impl Core {
@@ -205,6 +208,7 @@ impl Core {
             upgrade: Default::default(),
             token_ends: Default::default(),
             overlap_ends: Default::default(),
+            clocks: Default::default(),
         };
         for entry in saved {
             match entry {
@@ -289,6 +293,7 @@ impl Core {
         let mut transaction = Transaction::begin(self, now);
         transaction.concerns_keepers = true;
         transaction.notice_silent_hosts();
+        let _ = transaction.settle_clocks();
         transaction.end_contests();
         transaction.end_overlaps();
         transaction.end_tokens();
@@ -353,7 +358,7 @@ impl Transaction<'_> {
                 None
             }
             Request::Convert(asked) => Some(Reply::Outcome(self.convert(&asked)?)),
-            Request::CheckRecords => self.check_no_revocation_is_missed().map(|()| None)?,
+            Request::CheckRecords => self.settle_clocks().map(|()| None)?,
             Request::BeginCopy(copied) => {
                 self.begin_copy(copied);
                 None

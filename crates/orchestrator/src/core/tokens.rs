@@ -93,7 +93,7 @@ impl Transaction<'_> {
 
     pub(super) fn token_state(&self, name: &str) -> TokenState {
         let token = self.objects().token(name);
-        token.map_or(TokenState::Valid, |it| it.state(&self.core.settings.root_key, self.now.wall))
+        token.map_or(TokenState::Valid, |it| it.state(&self.core.settings.root_key, self.credential_time()))
     }
 
     pub(super) fn check_grant(&self, name: &str, need: &Need) -> Result<()> {
@@ -103,14 +103,15 @@ impl Transaction<'_> {
 
     /// An expiry is stored, so that no clock can undo it.
     pub(super) fn end_tokens(&mut self) {
+        let (wall, time) = (self.settled_time(), self.credential_time());
         let live = self.core.objects.tokens().filter(|token| !token.revoked);
         let ends = live.filter_map(|token| {
             Some((token.grant.name.clone(), token.expires?.as_duration().unsigned_abs()))
         });
-        let mut due =
-            self.core.token_ends.due(ends, self.now.wall.as_duration().unsigned_abs(), self.now.monotonic);
+        let mut due = self.core.token_ends.due(ends, wall, self.now.monotonic);
+        // Only the time of day tells of a suspension.
         let is_past =
-            |token: &&TokenRecord| !token.revoked && token.expires.is_some_and(|end| end <= self.now.wall);
+            |it: &&TokenRecord| wall.is_some() && !it.revoked && it.expires.is_some_and(|end| end <= time);
         due.extend(self.objects().tokens().filter(is_past).map(|token| token.grant.name.clone()));
         for token in Vec::from_iter(due.iter().filter_map(|name| self.objects().token(name).cloned())) {
             self.renumber(Subject::Token(TokenRecord { expired: true, ..token.revoke() }.into()));
@@ -141,12 +142,12 @@ impl Transaction<'_> {
                 return Err(Error::invalid(format!("a token's selector may have {LONGEST_SELECTOR} bytes")));
             }
         }
-        let end = |ttl: Duration| self.now.wall.checked_add(ttl).ok().filter(|_| !ttl.is_zero());
         let useless =
             || Error::invalid("that is no lifetime; without --ttl, a token lasts until it is revoked");
-        let expires = ttl.map(|ttl| end(ttl).ok_or_else(useless)).transpose()?;
+        let end = |ttl: Duration| self.end_after(ttl)?.filter(|_| !ttl.is_zero()).ok_or_else(useless);
+        let expires = ttl.map(end).transpose()?;
         let (secret, key) = (self.new_secret(), &self.core.settings.root_key);
-        match self.objects().token(name).map(|it| it.state(key, self.now.wall)) {
+        match self.objects().token(name).map(|it| it.state(key, self.credential_time())) {
             Some(TokenState::Valid) => {
                 return Err(Error::refused(format!("there is a token named {name}; revoke it first")));
             }
@@ -157,7 +158,13 @@ impl Transaction<'_> {
             }
             _ => {}
         }
-        self.renumber(Subject::Token(TokenRecord::new(grant, &secret, expires, key).into()));
+        let (name, earlier) = (name.clone(), self.objects().token(name));
+        let token = TokenRecord::new(grant, &secret, expires, key).replacing(earlier);
+        if let Some((end, ttl)) = expires.zip(ttl) {
+            let deadline = self.now.monotonic.saturating_add(ttl);
+            self.core.token_ends.start((name, end.as_duration().unsigned_abs()), deadline);
+        }
+        self.renumber(Subject::Token(token.into()));
         Ok(secret)
     }
 
@@ -172,6 +179,7 @@ impl Transaction<'_> {
                 revoked: true,
                 expired: false,
                 signature,
+                replaced: Vec::new(),
             })
         };
         validate_name("token", name)?;

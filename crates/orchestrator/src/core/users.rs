@@ -49,12 +49,9 @@ impl Transaction<'_> {
                 ("remove", "removed")
             }
             UserChange::Rotate { overlap } => {
-                let end = self
-                    .now
-                    .wall
-                    .checked_add(overlap)
-                    .map_err(|_| Error::invalid("that overlap is too long"))?;
-                let end = (!overlap.is_zero()).then(|| end.as_second() + 1);
+                let too_long = || Error::invalid("that overlap is too long");
+                let end = (!overlap.is_zero()).then(|| self.end_after(overlap)?.ok_or_else(too_long));
+                let end = end.transpose()?.map(|end| end.as_second() + 1);
                 rotate(users.get_mut(name).expect("it was found"), Verifier::of(&password), end)?;
                 ("rotate the password of", "rotated the password of")
             }
@@ -95,12 +92,9 @@ impl Transaction<'_> {
 
     /// Not in a store that may be old, whose other users would then pass for the latest.
     pub(super) fn end_overlaps(&mut self) {
+        let wall = self.settled_time();
         let users = self.core.objects.secrets.values().map(|secret| &secret.users);
-        let ended = self.core.overlap_ends.passwords_due(
-            users,
-            self.now.wall.as_duration().unsigned_abs(),
-            self.now.monotonic,
-        );
+        let ended = self.core.overlap_ends.passwords_due(users, wall, self.now.monotonic);
         let has_one_due = |secret: &Secret| {
             secret
                 .users

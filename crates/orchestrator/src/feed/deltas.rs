@@ -13,10 +13,15 @@ use super::{Feed, View};
 /// A host goes through all the addresses that it follows at each batch of them, so batches come this far apart.
 const BATCH_GAP_PER_ADDRESS: Duration = Duration::from_millis(3);
 const LONGEST_BATCH_GAP: Duration = Duration::from_secs(3);
+/// Ports wait for the time by which credentials end, and no change tells of it. So polls are short until they have it.
+const SHORT_POLL: Duration = Duration::from_millis(500);
 
 impl Feed {
     /// Waits up to `patience` for a change.
-    pub async fn next_delta(&self, filter: &Filter, mut after: Cursor, patience: Duration) -> Delta {
+    pub async fn next_delta(&self, filter: &Filter, mut after: Cursor, mut patience: Duration) -> Delta {
+        if self.clock.known_for() < 2 * SHORT_POLL {
+            patience = patience.min(SHORT_POLL);
+        }
         if let Filter::Host(host) = filter {
             self.until_due(host, after, patience).await;
             return self.read().delta(filter, after);
@@ -27,7 +32,8 @@ impl Feed {
             (patience.is_zero() || delta.reset || !delta.changes.is_empty()).then_some(delta)
         });
         let news = timeout(patience, news).await;
-        news.unwrap_or(Delta { cursor: after, reset: false, changes: Vec::new(), now: self.now() })
+        let (now, credential_clock) = self.clocks();
+        news.unwrap_or(Delta { cursor: after, reset: false, changes: Vec::new(), now, credential_clock })
     }
 
     async fn until_due(&self, host: &str, after: Cursor, patience: Duration) {
@@ -110,9 +116,10 @@ impl View {
     }
 
     fn delta(&self, filter: &Filter, after: Cursor) -> Delta {
+        let (now, credential_clock) = self.clock.read();
         let Some(recent) = self.after(filter, after) else {
             let changes = self.with_records(filter, self.whole(filter), None);
-            return Delta { cursor: self.cursor(), reset: true, changes, now: self.clock.now() };
+            return Delta { cursor: self.cursor(), reset: true, changes, now, credential_clock };
         };
         // Of several versions of a cluster, only the last is worth sending.
         let (mut sent, mut records) = (BTreeSet::new(), BTreeSet::new());
@@ -137,7 +144,7 @@ impl View {
             }
         }
         let changes = self.with_records(filter, changes, Some(records));
-        Delta { cursor: self.cursor(), reset: false, changes, now: self.clock.now() }
+        Delta { cursor: self.cursor(), reset: false, changes, now, credential_clock }
     }
 
     /// Adds the records that a host lacks for its folder and its labels. With no list of those that have `changed`, it

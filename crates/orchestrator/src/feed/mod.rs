@@ -91,6 +91,17 @@ impl Feed {
         self.clock.now()
     }
 
+    /// The same, and the clock by which credentials end.
+    pub fn clocks(&self) -> (jiff::Timestamp, ebb_api::CredentialClock) {
+        self.clock.read()
+    }
+
+    /// The time by which credentials end. Until the keepers have been heard, it is only this controller's word.
+    pub fn credential_time(&self) -> jiff::Timestamp {
+        let (own, clock) = self.clocks();
+        clock.time(own).unwrap_or(own)
+    }
+
     pub fn read(&self) -> RwLockReadGuard<'_, View> {
         self.view.read().expect("a panic ends the process")
     }

@@ -27,6 +27,8 @@ impl Service {
         lookup::running_cluster(&self.feed.read().objects, cluster)?;
         let mut silent = self.gateways_of(cluster);
         let mut asked = Vec::from_iter(self.collector.gateways(cluster).into_iter().map(|(name, _)| name));
+        // One whose token has ended can't answer.
+        asked.retain(|it| !matches!(it, GatewayName::Local(_)) || silent.contains(it));
         if self.collector.is_new() {
             asked = Vec::from_iter(&silent | &asked.into_iter().collect());
         }

@@ -214,3 +214,82 @@ fn a_lost_store_does_not_know_that_every_port_has_the_users() {
     ZONES.iter().for_each(|zone| drop(story.send(Request::Join(join_with(zone, &disks))).unwrap()));
     assert!(story.objects().secrets["db"].are_users_awaited);
 }
+
+fn restore_as(story: &mut Story, name: &str, cluster: ebb_protocol::ClusterId, users: SavedUsers) {
+    let (from, at) = ("file:///backups".into(), story.now.wall);
+    let restore = Restore { from, cluster, step: 1, at, hold: None, bytes: 0 };
+    let manifest = Manifest::new(name, ClusterSpec::new(5)).into();
+    story.command(Command::Restore { manifest, restore, users }).unwrap();
+}
+
+#[test]
+fn members_know_no_user_until_a_restore_is_whole() {
+    let mut story = Story::with_hosts();
+    let user = SavedUser { read_only: false, verifier: ebb_protocol::users::Verifier::of("known") };
+    restore_as(&mut story, "db", Default::default(), [("app".into(), user)].into());
+    let meanwhile = story.objects().directory("db").users;
+    assert!(meanwhile.by_name.is_empty());
+
+    story.write([Write::FinishRestore]).unwrap();
+    let whole = story.objects().directory("db").users;
+    assert!(whole.by_name.keys().eq(["app", "default"]) && whole.rank() > meanwhile.rank());
+}
+
+#[test]
+fn a_restore_brings_back_no_password_that_its_original_has_ended() {
+    for is_destroyed in [false, true] {
+        let mut story = Story::with_cluster();
+        let address = ([127, 0, 0, 1], 1).into();
+        story.send(Request::SetEndpoint { cluster: "db".into(), address, replaces: None }).unwrap();
+        let change = |user: &str, change| Command::User { cluster: "db".into(), user: user.into(), change };
+        for user in ["kept", "removed", "rotated"] {
+            story.command(change(user, UserChange::Add { read_only: false })).unwrap();
+        }
+        let (original, backed_up) = (story.cluster().id, story.objects().secrets["db"].saved_users());
+        story.command(change("removed", UserChange::Remove)).unwrap();
+        story.command(change("rotated", UserChange::Rotate { overlap: Duration::ZERO })).unwrap();
+        let latest = story.objects().secrets["db"].saved_users();
+        if is_destroyed {
+            story
+                .command(Command::DeleteCluster { cluster: "db".into(), destroy_data: Some("db".into()) })
+                .unwrap();
+        }
+        restore_as(&mut story, "before", original, backed_up);
+        assert_eq!(story.objects().secrets["before"].saved_users(), latest);
+    }
+}
+
+#[test]
+fn a_wrong_clock_at_a_start_neither_ends_nor_lengthens_a_credential() {
+    for hours_ahead in [48, -1] {
+        let mut story = Story::with_cluster();
+        let address = ([127, 0, 0, 1], 1).into();
+        story.send(Request::SetEndpoint { cluster: "db".into(), address, replaces: None }).unwrap();
+        let life = Duration::from_secs(20);
+        let change = UserChange::Rotate { overlap: life };
+        story.command(Command::User { cluster: "db".into(), user: "default".into(), change }).unwrap();
+        create_token(&mut story, "lee", CallerRole::Admin, Some(life));
+        let are_alive = |story: &Story| {
+            let overlaps = story.objects().secrets["db"].users.overlaps().count();
+            (!story.objects().token("lee").unwrap().expired, overlaps == 1)
+        };
+
+        let error = jiff::SignedDuration::from_hours(hours_ahead);
+        story.now.wall += error;
+        story.restart();
+        story.advance(Duration::from_secs(1));
+        ZONES.iter().for_each(|zone| {
+            drop(story.core.handle(Request::Join(join_of(zone)), &story.observed, story.now))
+        });
+        for second in 2..25 {
+            for host in ZONES.map(|zone| format!("{zone}-1")) {
+                let (saved, clock) =
+                    (highest_serial(story.objects().records_for(&host)), Some(story.now.wall - error));
+                let report = Request::Report(Report { host, saved, clock, ..Report::default() });
+                story.core.handle(report, &story.observed, story.now).unwrap();
+            }
+            story.advance(Duration::from_secs(1));
+            assert_eq!(are_alive(&story), (second < 20, second < 21), "{second} s in, {hours_ahead} h ahead");
+        }
+    }
+}

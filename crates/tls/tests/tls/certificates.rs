@@ -100,3 +100,20 @@ fn the_api_tells_an_expired_certificate_from_a_forgotten_or_a_foreign_one() {
     assert!(matches!(judge(&authority, START + 8 * DAY, 3), Err(Refusal::Forgotten(_))));
     assert_eq!(judge(&Authority::new(1, START), START, 2), Err(Refusal::Unknown));
 }
+
+#[tokio::test]
+async fn a_guest_that_missed_four_rotations_still_knows_a_member() {
+    let mut authority = Authority::new(1, START);
+    let guest = Identity::of_guest(authority.trusted(), Trust::default()).unwrap();
+    let guest = Keyring::fixed(guest).unwrap().last();
+    for rotations in 1..=5 {
+        authority = authority.with_new_key().unwrap().without_old_key();
+        let member = Keyring::fixed(identity(&authority, START, START)).unwrap().last();
+        let (mut near, mut far) = tokio::io::duplex(1 << 16);
+        let ends = tokio::try_join!(
+            ebb_tls::connect(&mut near, &guest.to_peers),
+            ebb_tls::accept(&mut far, &member.for_guests)
+        );
+        assert_eq!(ends.is_ok_and(|(near, _)| near.session.peer == Some(host())), rotations <= 4);
+    }
+}

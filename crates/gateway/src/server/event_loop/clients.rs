@@ -248,6 +248,10 @@ impl EventLoop {
         let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
         service.feed(now).note_login(key as ClientId, client.unaccepted + (now - client.connection.opened));
         (client.connection.is_admitted, client.is_due) = (true, true);
+        // A predecessor judged its login by other users, perhaps of another token.
+        if client.connection.session().login().is_some_and(|login| login.is_revoked(&service.users)) {
+            return self.dismiss_client(key, super::dismissals::REVOKED);
+        }
         self.serve_client(key, false);
     }
 

@@ -19,17 +19,21 @@ const STOPPING: Dismissal =
 
 impl EventLoop {
     pub(super) fn dismiss_clients(&mut self, is_chosen: impl Fn(&Client) -> bool, dismissal: Dismissal) {
-        self.close_clients(|it| is_chosen(it) && !it.connection.must_be_answered(), dismissal.farewell);
         let chosen = self.sockets.clients.iter().filter(|(_, client)| is_chosen(client)).map(|(key, _)| key);
-        for key in Vec::from_iter(chosen) {
-            let (client, now) = (&mut self.sockets.clients[key], self.sockets.now);
-            let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
-            service.give_up_parked(key as ClientId, now);
-            client.connection.dismiss(dismissal, now);
-            match client.connection.is_finished() {
-                true => self.close_client(key, None),
-                false => self.sockets.review(key),
-            }
+        Vec::from_iter(chosen).into_iter().for_each(|key| self.dismiss_client(key, dismissal));
+    }
+
+    pub(super) fn dismiss_client(&mut self, key: usize, dismissal: Dismissal) {
+        if !self.sockets.clients[key].connection.must_be_answered() {
+            return self.close_client(key, dismissal.farewell);
+        }
+        let (client, now) = (&mut self.sockets.clients[key], self.sockets.now);
+        let service = self.services.get_mut(&client.service).expect("a service outlives its clients");
+        service.give_up_parked(key as ClientId, now);
+        client.connection.dismiss(dismissal, now);
+        match client.connection.is_finished() {
+            true => self.close_client(key, None),
+            false => self.sockets.review(key),
         }
     }
 

@@ -34,7 +34,8 @@ struct Saved {
 }
 
 pub struct Permits {
-    pub client: Client,
+    client: RefCell<Client>,
+    credentials: RefCell<Credentials>,
     cluster: String,
     folder: PathBuf,
     latest: RefCell<Saved>,
@@ -58,7 +59,7 @@ impl Permits {
         let saved = read(&folder).filter(|saved| saved.permit.token == token);
         // The file's may be from before several rotations.
         saved.iter().for_each(|saved| credentials.ca_pem.clone_from(&saved.permit.authorities));
-        let client = client(settings, credentials, &folder)?;
+        let client = client(settings, credentials.clone(), &folder)?;
 
         let is_new = saved.is_none();
         let saved = match saved {
@@ -74,12 +75,13 @@ impl Permits {
                 Saved { machine, permit: client.call_as_local_gateway(call).await.map_err(explain)?.permit }
             }
         };
-        format::commit(saved.permit.format);
         let on_disk = (saved.permit.users.version, true).into();
         if is_new || Identity::read(&folder).is_err() {
             save(&folder, &saved)?;
         }
-        let permits = Permits { client, cluster: cluster.clone(), folder, latest: saved.into(), on_disk };
+        let (client, credentials, latest) = (client.into(), credentials.into(), saved.clone().into());
+        let permits = Permits { client, credentials, cluster: cluster.clone(), folder, latest, on_disk };
+        permits.adopt(saved)?;
         if !(is_new || is_a_successor)
             && let Ok(Err(error)) = timeout(FIRST_ANSWER_WITHIN, permits.renew(None, Vec::new())).await
             && permits.says_that_the_token_has_ended(&error)
@@ -87,6 +89,34 @@ impl Permits {
             bail!(error);
         }
         Ok(permits)
+    }
+
+    /// Puts a permit in force, whether it comes from the file or from the orchestrator.
+    fn adopt(&self, saved: Saved) -> Result<(), Error> {
+        let (Permit { authorities, format, .. }, mut credentials) =
+            (&saved.permit, self.credentials.borrow_mut());
+        if credentials.ca_pem != *authorities {
+            let renewed = Credentials { ca_pem: authorities.clone(), ..credentials.clone() };
+            self.client.replace(self.client().with_login(Login::Token(renewed.clone()))?);
+            *credentials = renewed;
+        }
+        if format > format::build().formats.end() {
+            warn!(
+                "members refuse this program, since a later release was finalized; replace its file, and send SIGUSR2"
+            );
+        }
+        format::commit(*format);
+        self.latest.replace(saved);
+        Ok(())
+    }
+
+    /// Ask again for each call, since the authorities change. All show the same time.
+    pub fn client(&self) -> Client {
+        self.client.borrow().clone()
+    }
+
+    pub fn authorities(&self) -> Verifier {
+        Verifier::of(&self.latest.borrow().permit.authorities)
     }
 
     pub fn current(&self) -> Permit {
@@ -112,8 +142,10 @@ impl Permits {
         findings: Vec<(u64, Findings)>,
     ) -> Result<Vec<(u64, Inquiry)>, Error> {
         let (cluster, machine) = (self.cluster.clone(), self.latest.borrow().machine.clone());
-        let answer =
-            self.client.call_as_local_gateway(LocalGatewayCall { cluster, machine, report, findings }).await;
+        let answer = self
+            .client()
+            .call_as_local_gateway(LocalGatewayCall { cluster, machine, report, findings })
+            .await;
         if answer.as_ref().is_err_and(|error| self.says_that_the_token_has_ended(error)) {
             let _ = std::fs::remove_file(self.folder.join(FILE));
         }
@@ -122,10 +154,9 @@ impl Permits {
         let mut permit = answer.permit;
         permit.users.advance_to(&known.permit.users);
         permit.trust.merge(&known.permit.trust);
-        format::commit(permit.format);
         let (latest, (users, is_saved)) = (Saved { permit, ..known.clone() }, self.on_disk.get());
         if latest != known || !is_saved {
-            self.latest.replace(latest.clone());
+            self.adopt(latest.clone())?;
             self.on_disk.set((users, false));
             let (folder, version) = (self.folder.clone(), latest.permit.users.version);
             match off_thread(move || save(&folder, &latest)).await {

@@ -13,21 +13,27 @@ use std::ops::ControlFlow;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use rustix::process::{WaitOptions, wait};
-use tokio::time::timeout;
-use tracing::info;
+use rustix::process::{WaitOptions, getppid, wait};
+use tokio::time::{sleep, timeout};
+use tracing::{info, warn};
 
+use super::super::STOPS_WITHIN;
 use super::super::channel::Channel;
 use super::super::succession::{READY_WITHIN, pass_clients, take_clients};
 use super::Local;
+use super::signals::Signals;
 use crate::runtime::off_thread;
 
 /// Set for both. Each gets its clients on its standard input, and the stand-in gives them back on its standard output.
 const PART_VARIABLE: &str = "EBB_GATEWAY_PART";
 const STAND_IN: &str = "stand-in";
 const SUCCESSOR: &str = "successor";
+/// A connection moves once it has read its replies. Only the upgrade waits for that, so a slow reader gets this long.
+const PASSED_WITHIN: Duration = Duration::from_secs(600);
+const PARENT_POLL: Duration = Duration::from_millis(100);
 
 pub struct Predecessor {
     channel: Channel,
@@ -59,49 +65,79 @@ fn command(part: &str, channel: OwnedFd) -> Result<Command> {
     Ok(command)
 }
 
+/// Returns once a stop can't wait for the upgrade any longer.
+async fn stop_is_overdue(signals: &Signals) {
+    signals.until_stopped().await;
+    sleep(STOPS_WITHIN).await;
+}
+
 impl Local {
     /// Takes the clients. A stand-in then gives them back, and is to end.
-    pub(super) async fn succeed(&self, predecessor: Predecessor) -> Result<ControlFlow<()>> {
+    pub(super) async fn succeed(
+        &self,
+        predecessor: Predecessor,
+        signals: &Signals,
+    ) -> Result<ControlFlow<()>> {
+        let parent = getppid();
         self.service().inherit_introductions(&predecessor.introductions)?;
-        take_clients(&self.services, predecessor.channel).await;
         if env::var_os(PART_VARIABLE).is_some_and(|part| part == SUCCESSOR) {
+            tokio::select! {
+                () = take_clients(&self.services, predecessor.channel) => {}
+                () = stop_is_overdue(signals) => return Ok(ControlFlow::Continue(())),
+            }
             // The stand-in is its only child.
             tokio::task::spawn_blocking(|| wait(WaitOptions::empty()));
             info!("the upgrade is done");
             return Ok(ControlFlow::Continue(()));
         }
-        let channel = self.offer_port(stdout().as_fd().try_clone_to_owned()?.into()).await?;
-        pass_clients(&self.services, &self.lock, channel).await.map(ControlFlow::Break)
+        take_clients(&self.services, predecessor.channel).await;
+        let (channel, _) = self.offer_port(stdout().as_fd().try_clone_to_owned()?.into()).await?;
+        // An orphan must not keep the folder's lock from the next gateway.
+        let is_orphaned = async {
+            while getppid() == parent {
+                sleep(PARENT_POLL).await;
+            }
+        };
+        self.pass_on(channel, is_orphaned).await.map(ControlFlow::Break)
+    }
+
+    async fn pass_on(&self, channel: Channel, is_cut_short: impl Future<Output = ()>) -> Result<()> {
+        let patience = async { drop(timeout(PASSED_WITHIN, is_cut_short).await) };
+        pass_clients(&self.services, &self.lock, channel, patience).await
     }
 
     /// Returns why the new program has failed, if this one can go on serving.
-    pub(super) async fn upgrade(&self) -> Result<anyhow::Error> {
+    pub(super) async fn upgrade(&self, signals: &Signals) -> Result<anyhow::Error> {
         info!("starting the new program");
         let start = async {
             let ((channel, its_input), (its_output, way_back)) = (Channel::pair()?, Channel::pair()?);
             let mut stand_in =
                 command(STAND_IN, its_input)?.stdout(way_back).spawn().context("cannot start it")?;
             let failure = match timeout(READY_WITHIN, self.offer_port(channel)).await {
-                Ok(Ok(channel)) => return Ok((channel, its_output)),
+                Ok(Ok(ready)) => return Ok((ready, its_output)),
                 Ok(Err(_)) => anyhow!("the new one has ended"),
                 Err(_) => anyhow!("the new one wasn't ready within {READY_WITHIN:?}"),
             };
             stand_in.kill()?;
             off_thread(move || Ok(stand_in.wait()?)).await.and(Err(failure))
         };
-        let (channel, way_back) = match start.await {
+        let ((channel, takes_blocked_signals), way_back) = match start.await {
             Ok(channels) => channels,
             Err(error) => {
                 self.service().set_divided(false);
                 return Ok(error);
             }
         };
-        pass_clients(&self.services, &self.lock, channel).await.context("the new program failed")?;
+        self.pass_on(channel, stop_is_overdue(signals)).await.context("the new program failed")?;
+        if !takes_blocked_signals && signals.unblock()? {
+            warn!("the earlier program can't be given the signal that came meanwhile; send it again");
+        }
         Err(command(SUCCESSOR, way_back.into())?.exec()).context("cannot run the new program")
     }
 
-    /// Returns once the other process serves beside this one, and is ready for its clients.
-    async fn offer_port(&self, channel: Channel) -> Result<Channel> {
+    /// Returns once the other process serves beside this one, and is ready for its clients. It also says whether it
+    /// takes blocked signals.
+    async fn offer_port(&self, channel: Channel) -> Result<(Channel, bool)> {
         let service = self.service();
         service.set_divided(true);
         let listener =
@@ -111,7 +147,7 @@ impl Local {
         off_thread(move || {
             channel.send(&lock, "", &first_connection)?;
             channel.send(&listener, "", &introductions)?;
-            channel.await_ready().map(|()| channel)
+            channel.await_ready().map(|said| (channel, said))
         })
         .await
     }

@@ -39,7 +39,7 @@ impl Viewers {
 
     pub async fn admit(&self, token: &[u8], client: &Client) -> bool {
         let (shown, viewers) = (Verifier::of(token), self.current(client).await);
-        let now = client.now().max(Timestamp::now());
+        let now = client.credential_time().unwrap_or_else(Timestamp::now);
         viewers.iter().any(|viewer| viewer.verifier == shown && viewer.expires.is_none_or(|end| now < end))
     }
 

@@ -1,0 +1,83 @@
+//! The time by which tokens and old passwords end. [`ebb_protocol::countdowns`] has the rule.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ebb_api::{Error, ErrorKind, Result};
+use ebb_protocol::countdowns::{Majority, Witnesses};
+use jiff::Timestamp;
+
+use super::{Core, Now, Transaction};
+
+#[derive(Default)]
+pub(super) struct Clocks {
+    witnesses: Witnesses,
+    majority: Majority,
+    /// The keepers have been read since the start, and their clocks too.
+    is_settled: bool,
+}
+
+fn since_1970(time: Timestamp) -> Duration {
+    time.as_duration().try_into().unwrap_or_default()
+}
+
+/// This controller's time, unless the keepers overrule it.
+pub fn credential_time(majority: Majority, now: Now) -> Timestamp {
+    let overruled = majority.overrule(since_1970(now.wall), now.monotonic);
+    overruled.and_then(|time| Timestamp::UNIX_EPOCH.checked_add(time).ok()).unwrap_or(now.wall)
+}
+
+impl Core {
+    /// `None` until the keepers have been heard.
+    pub fn majority_of_clocks(&self) -> Option<Majority> {
+        self.clocks.is_settled.then_some(self.clocks.majority)
+    }
+}
+
+impl Transaction<'_> {
+    pub(super) fn note_clock(&mut self, host: &str, time: Timestamp) {
+        self.core.clocks.witnesses.note(host, since_1970(time), self.now.monotonic);
+    }
+
+    /// Compares the keepers' clocks anew. Fails while one that could change the verdict has yet to report.
+    fn compare_clocks(&mut self) -> Result<()> {
+        let Core { objects, clocks, saved, .. } = &mut *self.core;
+        let keepers = objects.keepers().into_iter().flat_map(|it| it.hosts()).map(|(name, _)| name);
+        let keepers = BTreeSet::from_iter(keepers);
+        clocks.majority = clocks.witnesses.majority(&keepers);
+        let is_awaited = |name: &&&str| {
+            objects.hosts.get(**name).is_some_and(|it| it.ready) && !saved.contains_key(**name)
+        };
+        let is_confirmed = clocks.majority.confirms(since_1970(self.now.wall), self.now.monotonic);
+        match keepers.iter().find(is_awaited).filter(|_| !clocks.is_settled && !is_confirmed) {
+            Some(host) => Err(Error::new(
+                ErrorKind::NotJoined,
+                format!("host {host} has yet to show its clock; try again"),
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// Before a token is believed, or a stored end is acted on.
+    pub(super) fn settle_clocks(&mut self) -> Result<()> {
+        let compared = self.compare_clocks();
+        self.check_no_revocation_is_missed().and(compared)?;
+        self.core.clocks.is_settled = true;
+        Ok(())
+    }
+
+    pub(super) fn credential_time(&self) -> Timestamp {
+        credential_time(self.core.clocks.majority, self.now)
+    }
+
+    /// From 1970, and `None` while this controller's clock is the only word.
+    pub(super) fn settled_time(&self) -> Option<Duration> {
+        self.core.clocks.is_settled.then(|| since_1970(self.credential_time()))
+    }
+
+    /// The end of a credential that is to last this long. `None` if that is beyond the calendar.
+    pub(super) fn end_after(&mut self, life: Duration) -> Result<Option<Timestamp>> {
+        self.compare_clocks()?;
+        Ok(self.credential_time().checked_add(life).ok())
+    }
+}
