@@ -8,6 +8,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 ## The main job and its figures
 
 - [The baseline](baseline.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Measuring a shrink](measuring-a-shrink.md)
 - [The main job on the way to 0.6.0](main-job-figures.md)
 - [Latency in the main job](main-job-latency.md)
@@ -31,6 +32,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Where a copy comes from, and which goes first](choice-of-sources.md)
 - [Comparing and reading back beside the copies](comparing-beside-copies.md)
 - [Reading back beside the drain](reading-back.md)
+- [Readings after a wait](readings-after-a-wait.md)
 - [Pacing by bytes](byte-pace.md)
 - [Should a host's gateway steer its copies?](pace-and-gateways.md)
 - [Warming a copy](hot-keys.md)
