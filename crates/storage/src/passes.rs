@@ -33,7 +33,7 @@ struct Inquiry {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Pass {
     pub began: Time,
-    /// Without its pauses.
+    /// With its pauses, which are most of a reading beside clients.
     pub took: Duration,
 }
 

@@ -29,19 +29,18 @@ struct Sums {
 impl ReadSpeed {
     /// Reads a table from the device. A wait for a seat counts as reading, since the disk is then busy with others.
     pub fn pass_over(&self, table: &Table, pacer: &mut impl Pacer) -> Result<Pass, BadTable> {
-        let (mut pass, mut resumed) = (Pass { began: now(), took: Duration::ZERO }, now());
+        let (began, mut resumed) = (now(), now());
         let mut left = table.meta.bytes;
         pacer.wait_for_disk(left);
         table.verify_with_pauses(pacer.piece_bytes(), |bytes| {
             let took = now() - resumed;
-            pass.took += took;
             self.note(bytes as u64, Pass { began: resumed, took });
             pacer.pause_after(bytes, took);
             resumed = now();
             left = left.saturating_sub(bytes as u64);
             pacer.wait_for_disk(left);
         })?;
-        Ok(pass)
+        Ok(Pass { began, took: now() - began })
     }
 
     /// Time in which several were reading counts once.
