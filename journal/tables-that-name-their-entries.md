@@ -44,7 +44,7 @@ These tables are still set aside, and `ebb export --from` reads them:
 
 - Those written before the finalize, until a merge replaces them.
 - One that is damaged beyond its parity, and the runs above it.
-- A run that lacks a range, because a trim found none of the shard's rows in one of its tables, or that lies on a merge which left no row. A manifest that names either makes up for it.
+- A run that lacks a range, because a trim found none of the shard's rows in one of its tables, or that lies on a merge which left no row. A manifest that names either makes up for it. 0.6.1 [writes such labels again](bugs/recover-loses-tables-above-a-trimmed-run.md).
 
 Labels don't say how many older rows a run hides, so `DBSIZE` is too high for such a replica until it is merged.
 

@@ -9,7 +9,8 @@ use ebb_protocol::sharding::Sharding;
 
 use super::DiskStore;
 use super::garbage::DELETED_RATIO;
-use super::jobs::{CompactionPlan, Lane, Subject};
+use super::jobs::{CompactionPlan, Lane, Subject, TrimPlan};
+use super::split::Clip;
 use super::table::Fault;
 use super::tree::Run;
 
@@ -190,17 +191,21 @@ impl DiskStore {
     }
 
     fn start_compaction(&mut self, shard: ShardId, lane: Lane, choice: Choice) {
+        let room = self.table_cache.volume.room();
         let replica = self.replicas.change(shard);
         let subject = Subject::of(shard, replica, self.sharding);
-        let all_runs = replica.tree.runs.len();
+        let (all_runs, base) = (replica.tree.runs.len(), replica.tree.runs.get(choice.runs.end).cloned());
         let runs = &mut replica.tree.runs[choice.runs.clone()];
         runs.iter_mut().for_each(|run| run.compacting = true);
         if matches!(choice.need, Need::Trim | Need::TrimForCopy) {
-            return self.jobs.trim(lane, subject, runs[0].clone(), choice.need == Need::TrimForCopy);
+            // Labels serve only a recovery, so they never take room that a full disk needs.
+            let may_relabel = runs[0].bytes <= room / 2;
+            let plan = TrimPlan { base, is_urgent: choice.need == Need::TrimForCopy, may_relabel };
+            return self.jobs.trim(lane, subject, runs[0].clone(), plan);
         }
         let is_large = choice.output_bytes >= self.limits.table_bytes / LEAST_DIVIDED_PART;
         let plan = CompactionPlan {
-            is_oldest: choice.runs.end == all_runs,
+            base,
             is_urgent: all_runs >= URGENT_RUNS
                 || self.housekeeping.debt.bytes >= self.limits.window_bytes / 2,
             is_paid_for: self.housekeeping.compaction_policy.priced_percent.is_some(),
@@ -220,19 +225,28 @@ impl DiskStore {
         let first = runs.iter().position(|run| run.id == inputs[0]).expect("runs stay while they are merged");
         let inputs = first..first + inputs.len();
         let is_trim = inputs.len() == 1 && runs[first].clip.is_some();
+        let held = runs[inputs.clone()].iter().any(|run| run.held);
+        let clip = || Clip::of_whole(&subject.ranks);
+        let has_lost_its_base = std::mem::take(&mut runs[inputs.end - 1].has_lost_its_base);
         match compacted {
-            // It replaces two tables at most, and spares a copy the rows of other shards.
-            Ok(run) if is_trim => {
-                let held = runs[first].held;
-                runs.splice(inputs, run.map(|run| run.with_hold(held)));
-                self.log_manifest(subject.shard);
-            }
-            // It began before a copy did, which must find the same files if it is resumed.
-            Ok(_) if runs[inputs.clone()].iter().any(|run| run.held) => {
+            // It began before a copy did, which must find the same files if it is resumed. A trim is what a copy waits for.
+            Ok(_) if held && !is_trim => {
                 runs[inputs].iter_mut().for_each(|run| run.compacting = false);
             }
-            Ok(run) => {
-                runs.splice(inputs, run);
+            Ok(Some(run)) => {
+                runs.splice(inputs, [Run { clip: has_lost_its_base.then(clip), ..run.with_hold(held) }]);
+                self.log_manifest(subject.shard);
+            }
+            // The labels of the next newer run must now reach back over these.
+            Ok(None) => {
+                runs.drain(inputs);
+                match runs[..first].last_mut() {
+                    Some(newer) => {
+                        newer.clip.get_or_insert_with(clip);
+                        newer.has_lost_its_base = newer.compacting;
+                    }
+                    None => replica.flush_has_lost_its_base = replica.flushing,
+                }
                 self.log_manifest(subject.shard);
             }
             Err(fault) => {

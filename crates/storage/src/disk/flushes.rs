@@ -12,7 +12,9 @@ use super::DiskStore;
 use super::compactions::Activity;
 use super::jobs::{FlushInput, FlushPlan, Flushed, Lane, Subject};
 use super::log::record::Record;
+use super::split::Clip;
 use super::table::Fault;
+use super::tree::Run;
 
 /// How much of the window the log fills before a sweep of flushes, and during one. The first may come much
 /// sooner, so that members which start together don't go on sweeping together.
@@ -200,6 +202,8 @@ impl DiskStore {
         let (held_log_bytes, backed_up) = (self.limits.held_log_bytes, self.backed_up(subject.shard));
         let Some(replica) = self.unchanged(&subject) else { return };
         replica.flushing = false;
+        let clip =
+            std::mem::take(&mut replica.flush_has_lost_its_base).then(|| Clip::of_whole(&subject.ranks));
         let Flushed { run, spills } = match flushed {
             Ok(flushed) => flushed,
             Err(fault) => {
@@ -210,7 +214,7 @@ impl DiskStore {
         };
         let tree = &mut replica.tree;
         tree.memtables.truncate(tree.memtables.len() - plan.memtables);
-        tree.runs.splice(..0, run);
+        tree.runs.splice(..0, run.map(|run| Run { clip, ..run }));
         (tree.flushed, tree.flushed_checksum) = (plan.applied, plan.checksum);
         replica.unflushed_cost -= plan.cost;
         if replica.keeps_entries_after(backed_up) >= plan.spilled_after {

@@ -80,12 +80,6 @@ impl Subject {
         self.cover(Contents::Rows { after, through, clock: self.clock.clone() })
     }
 
-    /// What is left of a table's cover once it has only the shard's own rows.
-    fn own_part(&self, whole: Cover) -> Option<Cover> {
-        let ranks = whole.ranks.start.max(self.ranks.start)..whole.ranks.end.min(self.ranks.end);
-        Some(Cover { ranks, ..self.cover_of_rows(whole.bounds()?) })
-    }
-
     /// Of rows in order, leaves out those that a split has given to other shards, and deletes those that have expired.
     fn own(
         &self,
@@ -114,13 +108,21 @@ pub struct FlushPlan {
 }
 
 pub struct CompactionPlan {
-    /// No older run exists, so deletions needn't be kept.
-    pub is_oldest: bool,
+    /// The next older run. Without one, deletions needn't be kept.
+    pub base: Option<Run>,
     pub is_urgent: bool,
     /// Writes may come to wait for it, and a thread can't win back a priority that it has given up.
     pub is_paid_for: bool,
     /// No table is to have rows on both sides of this rank.
     pub boundary: Option<u64>,
+}
+
+pub struct TrimPlan {
+    /// The next older run.
+    pub base: Option<Run>,
+    pub is_urgent: bool,
+    /// There is room to write the whole run again, if its labels call for that.
+    pub may_relabel: bool,
 }
 
 pub struct FlushInput {
@@ -252,7 +254,8 @@ impl Jobs {
     }
 
     pub fn compact(&mut self, lane: Lane, subject: Subject, runs: Vec<Run>, plan: CompactionPlan) {
-        let CompactionPlan { is_oldest, is_urgent, is_paid_for, boundary } = plan;
+        let CompactionPlan { base, is_urgent, is_paid_for, boundary } = plan;
+        let is_oldest = base.is_none();
         let compacted_bytes = self.compacted_bytes.clone();
         let is_called_off = if is_urgent { Arc::default() } else { self.is_called_off.clone() };
         self.start(lane, "ebb-merge", move |writer| {
@@ -262,11 +265,7 @@ impl Jobs {
                 (false, false) => give_way(),
             }
             let sources = runs.iter().map(|run| counted(run.all_rows(), &compacted_bytes));
-            let after = if is_oldest {
-                Some(EntryId::default())
-            } else {
-                runs[runs.len() - 1].bounds().map(|it| it.0)
-            };
+            let after = entry_under(&runs[runs.len() - 1], base);
             let cover =
                 after.zip(runs[0].bounds().map(|it| it.1)).map(|bounds| subject.cover_of_rows(bounds));
             let compacted = Writer { boundary, is_called_off, ..writer }.write(
@@ -290,26 +289,23 @@ impl Jobs {
         std::mem::take(&mut self.is_called_off).store(true, Ordering::Relaxed);
     }
 
-    /// Writes the shard's own part of each table that a clipped run shares. It reports as a compaction of that one run.
-    pub fn trim(&mut self, lane: Lane, subject: Subject, run: Run, is_urgent: bool) {
+    /// Writes the shard's own part of each table that a clipped run shares, and each table whose label no longer meets its
+    /// neighbours'. It reports as a compaction of that one run.
+    pub fn trim(&mut self, lane: Lane, subject: Subject, run: Run, plan: TrimPlan) {
         let trimmed_bytes = self.trimmed_bytes.clone();
         self.start(lane, "ebb-trim", move |writer| {
-            if !is_urgent {
+            if !plan.is_urgent {
                 give_way();
             }
-            let trimmed = run.tables_to_trim().into_iter().map(|(table, is_shared)| match is_shared {
-                true => {
-                    let rows = counted(Box::new(table.all_rows()), &trimmed_bytes);
-                    let cover = table.cover().and_then(|whole| subject.own_part(whole));
-                    writer.write(subject.own(newest_rows(vec![rows])), false, cover)
-                }
-                false => Ok(vec![table.clone()]),
-            });
-            let tables = trimmed.collect::<Result<Vec<_>, _>>();
+            let rewrite = |table: &Table, cover| {
+                let rows = counted(Box::new(table.all_rows()), &trimmed_bytes);
+                writer.write(subject.own(newest_rows(vec![rows])), false, cover)
+            };
+            let trimmed = trim_tables(&subject, &run, plan, rewrite);
             Report::Compacted(
                 subject,
                 vec![run.id],
-                tables.map(|tables| Run::new(tables.concat(), run.shadow, run.last_entry)),
+                trimmed.map(|it| Run::new(it, run.shadow, run.last_entry)),
             )
         });
     }
@@ -440,6 +436,48 @@ impl Jobs {
             reporter.report(Some(lane), job(writer));
         }));
     }
+}
+
+/// The entry after which a run's labels should begin. Whatever lay between it and its base had none of the shard's rows.
+fn entry_under(run: &Run, base: Option<Run>) -> Option<EntryId> {
+    let Some(base) = base else { return Some(EntryId::default()) };
+    base.bounds().map(|(_, through)| through).or_else(|| Some(run.bounds()?.0))
+}
+
+fn trim_tables(
+    subject: &Subject,
+    run: &Run,
+    TrimPlan { base, may_relabel, .. }: TrimPlan,
+    rewrite: impl Fn(&Table, Option<Cover>) -> Result<Vec<Arc<Table>>, Fault>,
+) -> Result<Vec<Arc<Table>>, Fault> {
+    let after = entry_under(run, base).filter(|_| may_relabel);
+    let own_part = |table: &Table| {
+        let whole = table.cover()?;
+        let (its_after, through) = whole.bounds()?;
+        let ranks = whole.ranks.start.max(subject.ranks.start)..whole.ranks.end.min(subject.ranks.end);
+        Some((Cover { ranks, ..subject.cover_of_rows((after.unwrap_or(its_after), through)) }, its_after))
+    };
+    let mut tables = Vec::new();
+    for (table, is_shared) in run.tables_to_trim() {
+        let cover = own_part(table);
+        match is_shared || cover.as_ref().zip(after).is_some_and(|((_, had), wanted)| *had != wanted) {
+            true => tables.extend(rewrite(table, cover.map(|(cover, _)| cover))?),
+            false => tables.push(table.clone()),
+        }
+    }
+    // A shared table may have had none of the shard's rows, and then its neighbour covers its ranks.
+    let Range { start, end } = subject.ranks;
+    for is_first in [true, false] {
+        let Some(last) = tables.len().checked_sub(1).filter(|_| may_relabel) else { break };
+        let place = if is_first { 0 } else { last };
+        let Some((cover, _)) = own_part(&tables[place]) else { continue };
+        let ranks = if is_first { start..cover.ranks.end } else { cover.ranks.start..end };
+        if ranks != cover.ranks {
+            let relabelled = rewrite(&tables[place], Some(Cover { ranks, ..cover }))?;
+            tables.splice(place..=place, relabelled);
+        }
+    }
+    Ok(tables)
 }
 
 fn counted<'a>(rows: Rows<'a>, total: &'a AtomicU64) -> Rows<'a> {

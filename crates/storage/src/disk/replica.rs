@@ -42,6 +42,8 @@ pub struct Replica {
     pub is_capped: bool,
     pub holds_files: bool,
     pub flushing: bool,
+    /// The newest run was dropped during the flush, so the labels of the flush's tables will leave a gap.
+    pub flush_has_lost_its_base: bool,
     /// A copy waits for it, or a segment that may have held recent entries has gone from the folder.
     pub must_flush: bool,
     /// The sync that makes good such a loss.

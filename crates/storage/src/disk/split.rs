@@ -5,6 +5,9 @@
 //! writing that part of those tables again. Until then the other side's rows are never seen, since no key of theirs
 //! is asked for, a scan stops at the shard's end, and flushes and compactions drop them.
 //!
+//! A run that has none of the shard's rows is dropped. The [labels](super::table::label) of the run above it must then
+//! reach back further, so that run is clipped too, and its trim writes it again.
+//!
 //! Trims are small, because a compaction whose output is large starts a new table where the shard would split next.
 //!
 //! Each side logs the recent entries again. A member that has missed many splits would do so a thousand times over, so it
@@ -40,6 +43,11 @@ pub struct Clip {
 }
 
 impl Clip {
+    /// For a run that has only the shard's own rows, and whose labels a trim should look at.
+    pub fn of_whole(own: &Range<u64>) -> Self {
+        Self { own: own.clone(), end: own.end }
+    }
+
     /// About how much of each table is the shard's own. Only a table that is wholly its own has 1.
     pub fn shares(&self, tables: &[Arc<Table>]) -> impl Iterator<Item = f64> {
         spans(tables.iter().map(|table| table.meta.first_rank), self.end).map(|span| {
@@ -72,10 +80,33 @@ fn tables_within<T: Clone>(
     Some((tables, (start < own.start || end > own.end).then(|| Clip { own: own.clone(), end })))
 }
 
+/// What is left of these runs, newest first, within `own`. No run loses a clip, since its labels may still need the trim.
+fn runs_within<R>(
+    runs: &[R],
+    own: &Range<u64>,
+    within: impl Fn(&R) -> Option<R>,
+    was_clipped: fn(&R) -> bool,
+    clip: fn(&mut R) -> &mut Option<Clip>,
+) -> Vec<R> {
+    let (mut kept, mut is_over_a_gap) = (Vec::new(), false);
+    for whole in runs.iter().rev() {
+        let mut part = within(whole);
+        if let Some(part) = part.as_mut().filter(|_| is_over_a_gap || was_clipped(whole)) {
+            clip(part).get_or_insert_with(|| Clip::of_whole(own));
+        }
+        is_over_a_gap = part.is_none();
+        kept.extend(part);
+    }
+    kept.reverse();
+    kept
+}
+
 impl Manifest {
     /// What a split logs for the side with the ranks `own`, of a shard whose ranks ended at `old_end`.
     pub fn within(&self, own: &Range<u64>, old_end: u64) -> Self {
-        Self { runs: self.runs.iter().filter_map(|run| run.within(own, old_end)).collect(), ..self.clone() }
+        let within = |run: &RunMeta| run.within(own, old_end);
+        let runs = runs_within(&self.runs, own, within, |run| run.clip.is_some(), |run| &mut run.clip);
+        Self { runs, ..self.clone() }
     }
 }
 
@@ -122,9 +153,10 @@ pub fn first_ranks(sharding: Sharding, child: ShardId) -> Range<u64> {
 impl Replica {
     /// The tree's part within `own`, and about what its memtables cost.
     fn tree_within(&self, own: &Range<u64>, old_end: u64) -> (Tree, u64) {
+        let within = |run: &Run| run.within(own, old_end);
         let tree = Tree {
             memtables: self.tree.memtables.iter().map(|memtable| Arc::new(memtable.within(own))).collect(),
-            runs: self.tree.runs.iter().filter_map(|run| run.within(own, old_end)).collect(),
+            runs: runs_within(&self.tree.runs, own, within, |run| run.clip.is_some(), |run| &mut run.clip),
             own: Some(own.clone()),
             clock: self.tree.clock.clone(),
             ..self.tree

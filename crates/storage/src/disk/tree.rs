@@ -53,6 +53,8 @@ pub struct Run {
     pub compacting: bool,
     /// A receiver may have part of it, so it isn't compacted.
     pub held: bool,
+    /// The run under it was dropped while it was being compacted, so the result's labels will leave a gap.
+    pub has_lost_its_base: bool,
 }
 
 impl Run {
@@ -87,6 +89,7 @@ impl Run {
             deletions,
             compacting: false,
             held: false,
+            has_lost_its_base: false,
         })
     }
 

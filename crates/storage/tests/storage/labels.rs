@@ -11,7 +11,7 @@ use ebb_protocol::slots::slot_of;
 use ebb_protocol::store::Store;
 use ebb_storage::{Limits, Options};
 
-use crate::support::{Home, Running, SHARD, TINY, at, copy, flip_bit, numbered, put, spoil_table};
+use crate::support::{Home, Running, SHARD, TINY, at, copy, flip_bit, noise, numbered, put, spoil_table};
 
 /// Nothing is flushed or compacted unasked, and a run of 200 entries has several tables.
 fn limits() -> Limits {
@@ -115,6 +115,74 @@ fn halves_come_back_though_only_their_tables_tell_of_the_split() {
     for Effect { key, value } in (1..=400).flat_map(|index| numbered(index).effects().next()) {
         assert_eq!(running.store.value(sharding.shard_of(slot_of(&key)).unwrap(), &key), Ok(value));
     }
+}
+
+/// Flushes runs with 200 keys of each of the named halves, and splits. Each half must come back from its tables alone.
+fn assert_halves_come_back_after_their_trims(runs: &[&[u16]]) {
+    let (home, sharding) = (Home::in_memory(), Sharding::even(1).with_count(2));
+    let half_of = |key: &String| sharding.shard_of(slot_of(key.as_bytes())).unwrap();
+    let (mut running, mut unused, mut keys) =
+        (home.open(limits()), (0..).map(|it| format!("{it}")), Vec::new());
+    let value = Bytes::from(noise(1, 100));
+    running.store.hold_log(ShardId(0), false);
+    for halves in runs {
+        for half in halves.iter().flat_map(|half| [ShardId(*half); 200]) {
+            keys.push(unused.find(|key| half_of(key) == half).unwrap());
+            let entry = put(at(2, keys.len() as u64), keys.last().unwrap().clone(), Some(value.clone()));
+            running.store.append(ShardId(0), &[entry]);
+        }
+        running.sync();
+        running.store.commit(ShardId(0), u64::MAX);
+        running.flush(ShardId(0), keys.len() as u64);
+    }
+    running.store.split(sharding);
+    [0, 1].into_iter().for_each(|half| running.flush(ShardId(half), keys.len() as u64));
+    drop(running);
+    home.remove_unclaimed_tables();
+    let (mut running, _) = reach_without_log(&home, ShardId(0));
+    let lost =
+        keys.iter().filter(|key| running.store.get(half_of(key), key.as_bytes()) != Ok(Some(value.clone())));
+    assert_eq!(lost.count(), 0, "of runs with {runs:?}");
+}
+
+#[test]
+fn a_half_comes_back_though_some_run_had_none_of_its_rows() {
+    let (lower, upper, both): (&[u16], &[u16], &[u16]) = (&[0], &[1], &[0, 1]);
+    for runs in [
+        [lower, both, both],
+        [upper, both, both],
+        [both, lower, both],
+        [both, upper, lower],
+        [lower, lower, upper],
+    ] {
+        assert_halves_come_back_after_their_trims(&runs);
+    }
+}
+
+#[test]
+fn a_half_comes_back_though_a_shared_table_had_none_of_its_rows() {
+    let (home, sharding) = (Home::in_memory(), Sharding::even(1).with_count(2));
+    let key_in = |slots: std::ops::Range<u16>| {
+        (0..).map(|it| format!("{it}")).find(|key| slots.contains(&slot_of(key.as_bytes()))).unwrap()
+    };
+    // Each value fills a table, so the first table's label reaches into the upper half.
+    let (keys, value) =
+        ([key_in(0..100), key_in(16_000..16_384)], Bytes::from(noise(1, 2 * TINY.table_bytes as usize)));
+    let mut running = home.open(limits());
+    running.store.hold_log(ShardId(0), false);
+    running.store.append(
+        ShardId(0),
+        &[1, 2].map(|it| put(at(2, it), keys[it as usize - 1].clone(), Some(value.clone()))),
+    );
+    running.sync();
+    running.store.commit(ShardId(0), 2);
+    running.flush(ShardId(0), 2);
+    running.store.split(sharding);
+    [0, 1].into_iter().for_each(|half| running.flush(ShardId(half), 2));
+    drop(running);
+    home.remove_unclaimed_tables();
+    let (mut running, _) = reach_without_log(&home, ShardId(0));
+    assert_eq!(running.store.get(ShardId(1), keys[1].as_bytes()), Ok(Some(value)));
 }
 
 #[test]
