@@ -13,6 +13,6 @@ and the operator passes them on. Only that, or `ebb forget`, takes a holder out 
 
 **Cost.** Such a shard isn't repaired, and its members can't leave, until a person has chosen. It served nothing anyway. Before `--finalize`, the departure of both others still counts as the choice.
 
-**What is left.** If the chosen replica has a hole, only the others can fill it, and up to 1 MiB of rows around it come from them.
+**What is left.** If the chosen replica has a hole, only the others can fill it, and up to 1 MiB of rows around it came from them [until 0.6.1](chosen-replica-takes-rejected-rows.md).
 
 **Tests.** The script of this name, and `while_all_are_in_doubt_nothing_but_a_persons_choice_pushes_one_out`.

@@ -3,11 +3,14 @@
 //! The runs reach some entry, and the other replica's rows are as of that entry or a later one that is committed here.
 //! Every key that changed in between is in a newer run or a memtable, which hides what the mend writes for it.
 //!
+//! A mend takes from those rows only the keys that it can't look up itself. A person may have chosen this replica over the other.
+//!
 //! The old runs stay in use until the new one is whole. So a mend that waits for rows which nobody has costs nothing.
 //!
 //! A *salvage* is a mend of the memtables too, whose result is handed out as a copy. Its caller may leave keys out of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
@@ -20,8 +23,8 @@ use super::layers;
 use super::replica::Replica;
 use super::shadow::Shadow;
 use super::table::label::Cover;
-use super::table::{Fault, TableCache, TableWriter};
-use super::tree::{Run, Tree};
+use super::table::{Fault, TableCache, TableKey, TableWriter};
+use super::tree::{Run, Tree, newest_value};
 use super::{DiskCopy, DiskStore};
 use crate::row::Row;
 
@@ -48,6 +51,7 @@ pub type Mends = BTreeMap<ShardId, Mend>;
 pub struct Mender {
     pub subject: Subject,
     pub tree: Tree,
+    is_salvage: bool,
     cover: Option<Cover>,
     pages: mpsc::Receiver<RowPage>,
 }
@@ -68,7 +72,7 @@ impl Mender {
             let page = self.tree.rows(&from, self.subject.ranks.end, PAGE_BYTES).or_else(|bad| {
                 reporter.report(None, Report::Damaged(bad));
                 reporter.report(None, Report::ReachedHole(self.subject.clone(), from));
-                self.pages.recv()
+                self.pages.recv().map(|page| if self.is_salvage { page } else { self.with_own_rows(page) })
             });
             let Some(page) = page.ok().filter(|_| !is_closing()) else { return Ok(None) };
             let rows = page.rows.into_iter().map(|((rank, key), value)| Row::new(rank, key, Some(value)));
@@ -83,6 +87,42 @@ impl Mender {
             Shadow::default(),
             Some(self.tree.flushed),
         )))
+    }
+
+    /// Another replica's page, with this one's answer for each key that it has one for.
+    fn with_own_rows(&self, page: RowPage) -> RowPage {
+        let RowPage { from, next, .. } = &page;
+        let is_in_page =
+            |place: &Place| place.0 < self.subject.ranks.end && next.as_ref().is_none_or(|it| place < it);
+        let theirs = BTreeMap::from_iter(page.rows.iter().cloned());
+        let mut places = BTreeSet::from_iter(theirs.keys().cloned());
+        for run in &self.tree.runs {
+            // After a bad block, the other replica's keys show where to go on.
+            let mut start = Some(from.clone());
+            while let Some(mut reached) = start.take() {
+                for row in run.rows_from(reached.0, &reached.1.clone()) {
+                    let Ok(row) = row else {
+                        start = theirs
+                            .range((Excluded(&reached), Unbounded))
+                            .next()
+                            .map(|(place, _)| place.clone());
+                        break;
+                    };
+                    let place = (row.rank, row.key);
+                    if !is_in_page(&place) {
+                        break;
+                    }
+                    places.insert(place.clone());
+                    reached = place;
+                }
+            }
+        }
+        let row = |place: Place| {
+            let own = newest_value(self.tree.tables_for(place.0), &TableKey::new(place.0, &place.1));
+            let value = own.unwrap_or_else(|_| theirs.get(&place).cloned())?;
+            Some((place, value))
+        };
+        RowPage { rows: places.into_iter().filter_map(row).collect(), ..page }
     }
 }
 
@@ -159,7 +199,7 @@ impl DiskStore {
         // A salvage may lack keys, so its tables must never pass for the shard as it was at some entry.
         let through = replica.flushed_entry().filter(|_| !is_salvage);
         let cover = through.map(|through| subject.cover_of_rows((EntryId::default(), through)));
-        self.jobs.mend(Mender { subject, tree, cover, pages: taken });
+        self.jobs.mend(Mender { subject, tree, is_salvage, cover, pages: taken });
     }
 
     /// The mend of the tree that the shard has now.

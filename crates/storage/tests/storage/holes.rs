@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::slots::slot_of;
+use ebb_protocol::slots::{rank_of, slot_of};
 use ebb_protocol::store::{Place, Ranks, SalvageProgress, Store, end_rank};
 use ebb_storage::{DiskStore, Limits};
 
@@ -116,6 +116,27 @@ fn a_bad_block_costs_only_its_keys_and_nothing_hides_it() {
         write(running, SHARD, other_rows(0).chain([(key(7), Some(value(7, 2)))]));
         assert_eq!(unreadable(&mut running.store, |_| SHARD), []);
     }
+}
+
+#[test]
+fn a_mend_takes_from_a_replica_that_differs_only_the_keys_that_it_cannot_read() {
+    let (home, other_home) = (Home::in_memory(), Home::in_memory());
+    let mut by_place = Vec::from_iter(0..KEYS);
+    by_place.sort_by_key(|number| rank_of(key(*number).as_bytes()));
+    let (bad, missing) = (by_place[3], by_place[20]);
+    let mut running = damaged(&home, SHARD, bad);
+    // The other has one key more and one less, and another value for all but the one that is asked for.
+    let mut other = other_home.open(LIMITS);
+    let theirs = |number| match number == missing {
+        true => ("stray".into(), Some(value(0, 3))),
+        false => (key(number), Some(value(number, if number == bad { 2 } else { 3 }))),
+    };
+    write(&mut other, SHARD, (0..KEYS).chain(0..KEYS).map(theirs));
+    while let Some(from) = wanted(&mut running) {
+        running.store.fill_hole(SHARD, other.store.rows(SHARD, &from, 1 << 20).unwrap());
+    }
+    assert_eq!(unreadable(&mut running.store, |_| SHARD), []);
+    assert_eq!(running.store.get(SHARD, b"stray"), Ok(None));
 }
 
 #[test]
