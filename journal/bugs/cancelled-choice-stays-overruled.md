@@ -8,6 +8,6 @@
 
 **Fix.** The operator sends the whole choice, and the map drops members that it no longer names.
 
-**What is left**, by reading and not reproduced. While that member stays excluded, the coordinators hear of the cancel only with the next choice.
+**What is left**, by reading and not reproduced. While that member stays excluded, the coordinators hear of the cancel only with the next choice. That [lost data, and is fixed](cancelled-choice-decides-after-a-forget.md).
 
 **Tests.** The script of this name, and `a_choice_ends_the_one_before_though_that_member_still_leaves`.

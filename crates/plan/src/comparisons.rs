@@ -60,19 +60,25 @@ fn disputes_of(member: MemberId, seen: &Observation) -> impl Iterator<Item = Sha
     disputes.filter(move |it| it.members.contains(&member)).flat_map(|it| it.shards.iter().copied())
 }
 
-/// Passes the choices on, if a shard waits for one. They go whole, as they replace those before, which may be cancelled.
+/// Passes the choices on, if a shard waits for one or the coordinators may have one that was cancelled. They go whole, as
+/// they replace those before.
 pub fn ruling(world: &World, seen: &Observation) -> Option<Change> {
-    let awaiting = |id: MemberId| {
-        let is_excluded = world.members.get(&id).is_some_and(|it| it.standing == Some(Standing::Excluded));
-        disputes_of(id, seen).filter(move |_| is_excluded)
-    };
+    let is_excluded =
+        |id: MemberId| seen.members.iter().any(|it| it.spec.id == id && it.standing == Standing::Excluded);
+    let awaiting = |id: MemberId| disputes_of(id, seen).filter(move |_| is_excluded(id));
     let Requests { choices, overruled, .. } = &world.cluster.requests;
-    if choices.iter().any(|(id, choice)| awaiting(*id).any(|shard| choice.is_for(shard, &seen.comparisons))) {
-        return Some(Change::OverruleIn(choices.clone()));
-    }
+    // The coordinators keep a choice while its member is excluded, and don't say which they have.
+    let mut in_doubt = seen.comparisons.mismatches.values().filter(|odd| odd.len() > 1).flatten();
+    let may_be_cancelled =
+        in_doubt.any(|id| is_excluded(*id) && !choices.contains_key(id) && !overruled.contains(id));
     // A choice of format 2 would count for any dispute, and would take back the later ones.
-    let is_due = choices.is_empty() && overruled.iter().any(|id| awaiting(*id).next().is_some());
-    is_due.then(|| Change::Overrule(overruled.clone()))
+    if choices.is_empty() {
+        let is_awaited = overruled.iter().any(|id| awaiting(*id).next().is_some());
+        return (is_awaited || may_be_cancelled).then(|| Change::Overrule(overruled.clone()));
+    }
+    let is_awaited =
+        choices.iter().any(|(id, choice)| awaiting(*id).any(|it| choice.is_for(it, &seen.comparisons)));
+    (is_awaited || may_be_cancelled).then(|| Change::OverruleIn(choices.clone()))
 }
 
 pub fn status(world: &World, seen: &Observation) -> ComparisonStatus {

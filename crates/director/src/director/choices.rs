@@ -7,9 +7,9 @@ use ebb_protocol::format::Feature;
 use ebb_protocol::{MemberId, ShardId};
 
 use super::Director;
-use crate::RequestId;
 use crate::command::Step;
 use crate::map::ClusterMap;
+use crate::{Action, RequestId};
 
 impl Director {
     /// Takes the choices in those shards that wait for one. Any against other members than these are taken back.
@@ -25,6 +25,10 @@ impl Director {
         for shard in map.records().map(|record| record.id) {
             let parties = &self.facts.view(map).situation(shard).awaiting_a_choice() & &members;
             holders.extend(parties.into_iter().filter(|it| is_meant(shard, *it)).map(|it| (shard, it)));
+        }
+        // The operator repeats its choices for as long as a leaver is in doubt.
+        if holders.is_empty() && map.overruled.keys().all(|it| members.contains(it)) && fence == map.fence {
+            return self.actions.push(Action::Reply { id, reply: AdminReply::Done });
         }
         self.proposer.push_for(id, Step::Overrule { fence, members, holders }, AdminReply::Done);
     }

@@ -6,7 +6,7 @@ use ebb_api::Stage;
 use ebb_protocol::admin::Change;
 use ebb_protocol::{MemberId, ShardId};
 
-use crate::model::{Model, pause, replace};
+use crate::model::{Model, cancel, pause, replace, retire};
 
 const LEAVER: MemberId = MemberId(1);
 
@@ -43,6 +43,20 @@ fn a_later_dispute_needs_a_new_command() {
         };
         assert!(choices.keys().eq([&LEAVER]) && choices[&LEAVER].shards.keys().eq([&ShardId(later)]));
     }
+}
+
+#[test]
+fn a_cancelled_choice_is_taken_back_though_its_member_still_leaves() {
+    let mut model = Model::cluster("members: 10, shards: 64");
+    find(&mut model, 0, &[1, 2, 3]);
+    model.ask(retire(&[model.host_of(LEAVER)], false));
+    model.ask(replace([LEAVER]));
+    model.run_until("the choice", |model| {
+        matches!(model.database.rulings.last(), Some(Change::OverruleIn(_)))
+    });
+    model.ask(cancel());
+    model.run_for(1);
+    assert_eq!(model.database.rulings.last(), Some(&Change::Overrule([].into())));
 }
 
 #[test]
