@@ -4,12 +4,14 @@ use std::{fmt, str::FromStr, time::Duration};
 
 use jiff::Timestamp;
 use jiff::civil::{Date, Time};
-use jiff::tz::{TimeZone, TimeZoneDatabase};
+use jiff::tz::{AmbiguousOffset, TimeZone, TimeZoneDatabase};
 
 const DAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
 const EXAMPLE: &str = "write one such as 'Mon-Fri 01:00-05:00 Europe/London', or any";
 /// Work that would take longer than this has no end worth naming.
 const MOST_DAYS_AHEAD: usize = 3660;
+/// Windows repeat each week, so those that share no hour in two are taken to share none.
+const TWO_WEEKS: Duration = Duration::from_hours(14 * 24);
 
 /// Written `Mon-Fri 01:00-05:00 Europe/London`, by default for every day and in UTC, or `any`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +31,20 @@ struct Hours {
 }
 
 impl Window {
+    pub fn any() -> Window {
+        Window { text: "any".into(), hours: None }
+    }
+
+    /// The first moment from `now` at which all of them are open, if there is one.
+    pub fn first_shared(windows: &[Window], now: Timestamp) -> Option<Timestamp> {
+        let mut at = now;
+        while let Some(later) = windows.iter().filter_map(|it| it.opens_after(at)).max() {
+            at = Some(later)
+                .filter(|it| windows.len() == 1 || it.duration_since(now).unsigned_abs() < TWO_WEEKS)?;
+        }
+        Some(at)
+    }
+
     pub fn is_any(&self) -> bool {
         self.hours.is_none()
     }
@@ -65,10 +81,24 @@ impl Window {
 
 impl Hours {
     fn span_on(&self, date: Date) -> Option<(Timestamp, Timestamp)> {
-        let at = |date: Date, time| self.zone.to_timestamp(date.to_datetime(time)).ok();
         let last = if self.closes > self.opens { date } else { date.tomorrow().ok()? };
         let is_its_day = self.days[date.weekday().to_monday_zero_offset() as usize];
-        at(date, self.opens).zip(at(last, self.closes)).filter(|_| is_its_day)
+        let ([early, late], [closes, _]) =
+            (self.moments(date, self.opens)?, self.moments(last, self.closes)?);
+        // When the clocks go back, they leave the window's hours again after its early opening.
+        is_its_day.then_some((if late < closes { late } else { early }, closes))
+    }
+
+    /// The first and the last moment at which the zone's clocks reach this time. If they skip it, that is the skip.
+    fn moments(&self, date: Date, time: Time) -> Option<[Timestamp; 2]> {
+        let moment = self.zone.to_ambiguous_timestamp(date.to_datetime(time));
+        let [early, late] = [moment.earlier().ok()?, moment.later().ok()?];
+        match moment.offset() {
+            AmbiguousOffset::Gap { .. } => {
+                self.zone.following(early).next().map(|skip| [skip.timestamp(); 2])
+            }
+            _ => Some([early, late]),
+        }
     }
 
     fn parse(words: &[&str]) -> Result<Hours, String> {
@@ -148,6 +178,26 @@ mod tests {
         assert_eq!(opens("Sat, Sunday 22:00-02:00", "2026-03-28T01:00:00Z").unwrap(), "2026-03-28T22:00:00Z");
         assert_eq!(opens("00:00-24:00", "2026-03-28T00:00:00Z"), None);
         assert_eq!(opens("any", "2026-03-28T00:00:00Z"), None);
+    }
+
+    #[test]
+    fn it_is_open_only_in_its_hours_on_the_nights_when_the_clocks_change() {
+        let (early, late) = ("00:00-01:30 Europe/London", "01:30-02:30 Europe/London");
+        assert_eq!(opens(early, "2027-03-28T00:59:59Z"), None);
+        assert_eq!(opens(early, "2027-03-28T01:00:00Z").unwrap(), "2027-03-28T23:00:00Z");
+        assert_eq!(opens(late, "2027-03-28T00:30:00Z").unwrap(), "2027-03-28T01:00:00Z");
+        assert_eq!(opens(late, "2027-10-31T01:10:00Z").unwrap(), "2027-10-31T01:30:00Z");
+        assert_eq!(opens("01:30-01:45 Europe/London", "2027-10-31T00:35:00Z"), None);
+    }
+
+    #[test]
+    fn several_windows_open_when_all_are_open() {
+        let shared = |texts: [&str; 2]| {
+            let windows = texts.map(|it| it.parse().unwrap());
+            Window::first_shared(&windows, "2026-01-05T03:00:00Z".parse().unwrap()).map(|it| it.to_string())
+        };
+        assert_eq!(shared(["01:00-05:00", "Sun 04:00-09:00"]).unwrap(), "2026-01-11T04:00:00Z");
+        assert_eq!(shared(["01:00-05:00", "05:00-09:00"]), None);
     }
 
     #[test]
