@@ -1,7 +1,7 @@
 # Run with: promtool test rules monitoring/alerts.test.yml
 rule_files: [alerts.yml]
 tests:
-  - name: a removal is stuck only when no bytes move and nobody paused it
+  - name: a removal is stuck only when no bytes move, nobody paused it, and no hold has just ended
     interval: 1m
     input_series:
       - {series: 'ebb_removal_idle_seconds{cluster="stuck"}', values: 0+60x30}
@@ -10,6 +10,7 @@ tests:
       - {series: 'ebb_drain_moved_bytes{cluster="draining"}', values: 0+100x30}
       - {series: 'ebb_removal_idle_seconds{cluster="paused"}', values: 0+60x30}
       - {series: 'ebb_cluster_paused{cluster="paused"}', values: 1+0x30}
+      - {series: 'ebb_removal_idle_seconds{cluster="was held"}', values: 0+0x16 86400+60x13}
     alert_rule_test:
       - {alertname: EbbRemovalStuck, eval_time: 10m}
       - alertname: EbbRemovalStuck

@@ -100,10 +100,12 @@ groups:
           summary: "{{ $value }} shards of {{ $labels.cluster }} have at most one full copy."
           runbook_url: docs/alerts.md#ebbshardsonlastcopy
 
-      # A long drain writes no ledger record for a while, so it counts as stuck only if no bytes move either.
+      # A long drain writes no ledger record for a while, so it counts as stuck only if no bytes move either. The idle
+      # time reads 0 during a closed window or a hold, and the 15 minutes count from the end of that.
       - alert: EbbRemovalStuck
         expr: >
           ebb_removal_idle_seconds > 900
+          unless min_over_time(ebb_removal_idle_seconds[15m]) == 0
           unless delta(ebb_drain_moved_bytes[15m]) > 0
           unless ebb_cluster_paused == 1
         labels: {severity: ticket}

@@ -186,10 +186,15 @@ fn removals(sheet: &mut Sheet, objects: &Objects, status: &Status) {
         });
     }
     let newest = objects.clusters.get(&status.name).and_then(|cluster| objects.ledger(cluster.id).last());
+    let is_held = status.drain.held_until > Some(status.observed_at);
     let idle = newest
-        .filter(|_| open > 0)
+        .filter(|_| open > 0 && !is_held)
         .map_or(0.0, |record| Timestamp::now().duration_since(record.at).as_secs_f64());
-    sheet.gauge("removal_idle_seconds", "Time since the last ledger record, while any removal is open", idle);
+    sheet.gauge(
+        "removal_idle_seconds",
+        "Time since the last ledger record, while a removal is open and waits for no window or hold",
+        idle,
+    );
 }
 
 fn database(sheet: &mut Sheet, status: &Status) {
