@@ -180,7 +180,7 @@ pub struct Drain {
     /// What the members that stay have yet to read back for the proof.
     #[serde(default)]
     pub bytes_to_read_back: u64,
-    /// Until the copies and that reading are done, with the time for which its window or its objective holds them.
+    /// Until the copies and that reading are done, with its hold, and the time for which its window or its objective holds them.
     pub eta_seconds: Option<f64>,
     /// When its window opens, or its hold ends, while it waits for that.
     #[serde(default)]

@@ -49,7 +49,7 @@ pub fn held_leavers(world: &World, plan: &Membership) -> BTreeSet<MemberId> {
             && !plan.keeps(member)
             && world.may_serve(member)
             && !member.host_is_leaving()
-            && !world.state.displaced.contains(&member.id)
+            && !world.is_displaced(member)
             && disk.is_none_or(|disk| disk.fault.is_none() && !disk.space.has_reached(Limit::Move))
     };
     let mut held = ids(world.members().filter(could_help));

@@ -186,6 +186,7 @@ pub fn drain(world: &World, plan: &Membership, hindsight: Hindsight) -> Drain {
     let limits = if is_under_way { limits::of_plan(world, plan) } else { Default::default() };
     let on_copies = if plan.leavers.is_empty() { limits::on_copies(world) } else { limits.clone() };
     let delay = |copies: f64| if bytes_left > 0 { limits::delay_of(world, &on_copies, copies) } else { 0.0 };
+    let hold = limits::hold_left(world, plan).as_secs_f64();
     Drain {
         held_until: limits::window_opens(world).or_else(|| limits::hold(world)?.until),
         limits: on_copies.or(&limits),
@@ -194,7 +195,7 @@ pub fn drain(world: &World, plan: &Membership, hindsight: Hindsight) -> Drain {
         bytes_per_second: world.observation.map_or(0, |seen| seen.copy_bytes_per_second),
         pace_percent: world.observation.and_then(|seen| seen.pace_percent),
         bytes_to_read_back: read_back.bytes,
-        eta_seconds: eta_seconds.map(|copies| read_back.seconds_with(copies) + delay(copies)),
+        eta_seconds: eta_seconds.map(|copies| read_back.seconds_with(copies) + delay(copies) + hold),
     }
 }
 

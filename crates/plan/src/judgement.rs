@@ -134,11 +134,21 @@ fn retiring_hosts(world: &World) -> Vec<Wait> {
     let due = turn
         .filter(|_| !due.is_empty())
         .map(|turn| Wait::on(format!("its turn in {} to leave {}", turn.rollout.name, list(&due))));
+    let (stranded, unselected): (BTreeSet<_>, BTreeSet<_>) =
+        stranded.into_iter().partition(|host| world.snapshot.hosts[host].retiring);
+    let unselected = (!unselected.is_empty()).then(|| {
+        let labels = world.cluster.spec.host_selector.iter().map(|(key, value)| format!("{key}={value}"));
+        Wait::on(format!(
+            "{} to match the hostSelector again, since a cancel has kept members there",
+            list(&unselected)
+        ))
+        .helped_by(format!("ebb label {}", Vec::from_iter(unselected.into_iter().chain(labels)).join(" ")))
+    });
     let stranded = (!stranded.is_empty()).then(|| {
         Wait::on(format!("a new request to leave {}, since its rollout or change has ended", list(&stranded)))
             .helped_by(format!("ebb retire {}", Vec::from_iter(stranded).join(" ")))
     });
-    due.into_iter().chain(stranded).collect()
+    due.into_iter().chain(stranded).chain(unselected).collect()
 }
 
 fn old_figures(age: Duration) -> Wait {

@@ -110,8 +110,7 @@ impl<'a> Membership<'a> {
             zones.entry(member.zone()).or_default().push(member);
         }
         let disks = OnceCell::new();
-        let undone =
-            |member: &&Member| world.state.displaced.contains(&member.id) && may_return(world, member);
+        let undone = |member: &&Member| world.is_displaced(member) && may_return(world, member);
         let (kept, marked): (Vec<&Member>, Vec<_>) =
             zones.values().flatten().partition(|member| member.stage.is_none() || undone(member));
         let surplus = crate::surplus::choose(world, &disks, &kept);
@@ -208,7 +207,7 @@ impl<'a> Membership<'a> {
     fn replace_the_dead(&mut self, world: &World) {
         // A verified leaver may be waiting for these very replacements.
         let is_draining = |member: &&Member| member.stage.is_some_and(|stage| stage < Stage::Verified);
-        let under_way = world.members().filter(is_draining).filter(|member| is_dead(world, member)).count();
+        let under_way = world.members().filter(is_draining).filter(|member| world.is_dead(member)).count();
         // With its whole zone out there is nowhere to put a replacement.
         let replaceable = |member: &&Member| {
             let has_a_home = hosts_in(world, member.zone()).any(|host| host.ready);
@@ -219,11 +218,7 @@ impl<'a> Membership<'a> {
             // One that has been in a crash loop may have been mended since. If not, it soon stops again.
             let last_exit = member.pod.and_then(|pod| pod.status.last_exit.as_ref());
             let runs_on = member.is_up() && last_exit.is_none_or(|exit| world.since(exit.at) > SHORT_OUTAGE);
-            is_dead(world, member)
-                && !runs_on
-                && tried
-                && has_a_home
-                && !self.leavers.contains_key(&member.id)
+            world.is_dead(member) && !runs_on && tried && has_a_home && !self.leavers.contains_key(&member.id)
         };
         // New members take any dead one's shards, so those under way may need the room that the next would bring.
         let most = match world.lacks_room() {
@@ -405,12 +400,6 @@ fn displacement(world: &World, member: &Member) -> Option<Cause> {
     }
 }
 
-/// A replacement would reject the same config, so that is not a reason for one.
-fn is_dead(world: &World, member: &Member) -> bool {
-    let too_long = member.down_for().max(member.crash_loop.unwrap_or_default()) > world.replace_after(member);
-    too_long && !member.in_maintenance && !member.rejects_its_config()
-}
-
 /// Down, and not just for a moment; or up only for moments.
 pub fn is_out(member: &Member) -> bool {
     let suspect = member.down_for() > SHORT_OUTAGE || !member.host_is_ready();
@@ -419,13 +408,13 @@ pub fn is_out(member: &Member) -> bool {
 
 fn may_return(world: &World, member: &Member) -> bool {
     let too_late = member.is_retired() || member.stage == Some(Stage::Verified);
-    !too_late && !is_dead(world, member) && displacement(world, member).is_none()
+    !too_late && !world.is_dead(member) && displacement(world, member).is_none()
 }
 
 /// Of a zone's members, the least fit leave first and come back last. A claim holds the operator to the choice that
 /// was admitted, however disks have changed since.
 pub fn fitness(world: &World, member: &Member) -> [bool; 7] {
-    let undone = member.stage.is_some() && world.state.displaced.contains(&member.id);
+    let undone = world.is_displaced(member);
     let newcomer = world.is_newcomer(member);
     let is_slow = [Hindrance::Sidelined, Hindrance::SlowMember]
         .into_iter()

@@ -73,6 +73,13 @@ pub fn preview(before: &World, after: &Snapshot) -> (Preview, Claims) {
     (preview, forecast.claims())
 }
 
+/// Replaces the preview's limits, and the closed hours in its estimate.
+pub(crate) fn set_limits(preview: &mut Preview, limits: ebb_api::Limits, now: Timestamp) {
+    let closed_seconds = std::mem::take(&mut preview.closed_seconds);
+    (preview.limits, preview.eta_seconds) = (limits, preview.eta_seconds.map(|eta| eta - closed_seconds));
+    add_closed_hours(preview, now);
+}
+
 fn add_closed_hours(preview: &mut Preview, now: Timestamp) {
     if let Some((window, eta)) = preview.limits.window.as_ref().zip(preview.eta_seconds.as_mut()) {
         let work = Duration::try_from_secs_f64(*eta).unwrap_or(Duration::MAX);

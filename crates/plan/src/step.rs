@@ -135,7 +135,8 @@ fn resume_creation(world: &World, mut draft: Draft) -> Step {
 fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> Step {
     let plan = Membership::plan(world);
     let paused = world.cluster.requests.paused;
-    let held = &renewal::kept_leavers(world) | &crate::disks::held_leavers(world, &plan);
+    let mut held = &renewal::kept_leavers(world) | &crate::disks::held_leavers(world, &plan);
+    held.extend(limits::deferred_leavers(world));
     let needed = crate::recall::needed_leavers(world);
     let next = |member: &Member| {
         // The proof of one that is needed is void.
@@ -398,6 +399,7 @@ fn orders(
     let awaits_others = drain::is_about_to_end(world, seen);
     let requests = &world.cluster.requests;
     let drained_strays = strays(|stray| stray.standing == Standing::Excluded && stray.drained);
+    let drained_strays = &drained_strays - &limits::held_among(world, drained_strays.clone());
     let is_late = |gone: &&Volume| {
         gone.needs_proof && world.snapshot.hosts.get(&gone.host).is_some_and(|host| host.ready)
     };

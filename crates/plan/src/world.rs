@@ -45,9 +45,9 @@ pub struct Member<'a> {
     pub in_maintenance: bool,
     /// Its host was forgotten, and it has not been back since.
     pub is_given_up: bool,
-    /// Its host is retiring, but a rollout has yet to come to its cluster.
+    /// It should leave its host, but a rollout has yet to come to its cluster, or a cancel has kept it there.
     pub awaits_its_turn: bool,
-    /// Its host doesn't match the spec's `hostSelector`.
+    /// Its host doesn't match the spec's `hostSelector`, and it isn't to stay there.
     pub is_misplaced: bool,
     /// How long it has been up without taking the coordinators' log that it was sent. For ever if its disk has failed.
     pub stalled_for: Duration,
@@ -82,6 +82,8 @@ impl<'a> World<'a> {
                 let is_recent = |exit: &Exit| now.duration_since(exit.at).unsigned_abs() < PodStatus::STEADY;
                 steady_for < PodStatus::STEADY && pod.status.last_exit.as_ref().is_some_and(is_recent)
             };
+            let is_unselected = host.is_some_and(|host| !cluster.spec.selects(host));
+            let stays_on = cluster.requests.stays_on.contains(&volume.host);
             let member = Member {
                 id,
                 volume,
@@ -97,9 +99,9 @@ impl<'a> World<'a> {
                 crash_loop: pod
                     .filter(has_just_ended)
                     .and_then(|pod| Some(pod.status.crash_loop()?.min(watched?))),
-                is_misplaced: host.is_some_and(|host| !cluster.spec.selects(host)),
-                awaits_its_turn: host.is_some_and(|host| host.retiring && !host.forgotten)
-                    && cluster.requests.stays_on.contains(&volume.host),
+                is_misplaced: is_unselected && !stays_on,
+                awaits_its_turn: stays_on
+                    && host.is_some_and(|it| (it.retiring || is_unselected) && !it.forgotten),
             };
             (id, member)
         });
@@ -179,9 +181,16 @@ impl<'a> World<'a> {
         self.cluster.spec.replace_after.0.max(least)
     }
 
+    /// A replacement would reject the same config, so that is not a reason for one.
+    pub fn is_dead(&self, member: &Member) -> bool {
+        let too_long =
+            member.down_for().max(member.crash_loop.unwrap_or_default()) > self.replace_after(member);
+        too_long && !member.in_maintenance && !member.rejects_its_config()
+    }
+
     /// Whether the member is up, or may yet come back.
     pub fn may_serve(&self, member: &Member) -> bool {
-        member.down_for() <= self.replace_after(member) && !member.host.is_some_and(Host::is_gone)
+        !self.is_dead(member) && !member.host.is_some_and(Host::is_gone)
     }
 
     /// Some copy waits for space.
@@ -200,6 +209,14 @@ impl<'a> World<'a> {
 
     pub fn is_newcomer(&self, member: &Member) -> bool {
         self.running_operation().is_some_and(|operation| member.id >= operation.first_member)
+    }
+
+    /// The leaver goes at a person's request for that very member, and comes back if that is taken back.
+    pub fn is_displaced(&self, member: &Member) -> bool {
+        let recorded = self.cluster.requests.leavers.get(&member.id);
+        member.is_leaver()
+            && (self.state.displaced.contains(&member.id)
+                || recorded.is_some_and(|it| it.cause.is_displacement()))
     }
 
     /// A growth isn't over until the new members have their share. Any other rebalancing goes on after convergence.
@@ -280,6 +297,11 @@ impl<'a> Member<'a> {
     /// The member must leave its host now.
     pub fn host_is_leaving(&self) -> bool {
         (self.host.is_some_and(Host::is_leaving) && !self.awaits_its_turn) || self.is_misplaced
+    }
+
+    /// It is marked, or the coordinators have it excluded and the ledger was lost.
+    pub fn is_leaver(&self) -> bool {
+        self.stage.is_some() || self.standing == Some(Standing::Excluded)
     }
 
     pub fn is_retired(&self) -> bool {

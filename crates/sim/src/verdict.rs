@@ -20,6 +20,8 @@ pub enum Promise {
     Rollouts,
     /// Nor this: a request that was acknowledged didn't outlive the store.
     Requests,
+    /// Nor this: a leaver went during its hold, or was drained outside its window.
+    Limits,
     /// Nor this: a backup's consistent snapshot was no instant.
     Cuts,
     /// Nor this: an assertion failed, or coordinators disagreed.

@@ -11,7 +11,7 @@ use ebb_protocol::{ClusterId, MemberId};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Metadata, OperatorState};
+use super::{Departure, HoldCount, Metadata, OperatorState};
 use crate::{ClusterSpec, Limits};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,9 +49,19 @@ impl Cluster {
         Some(format!("{scheme}://{user}:{password}@{}", self.endpoint?))
     }
 
-    /// What its planned drains keep to.
+    /// What the next planned leaver is to keep to. Each leaver then has [its own](Requests::leavers).
     pub fn limits(&self) -> Limits {
         self.requests.limits.or(&self.spec.limits()).binding()
+    }
+
+    /// Whether any limit may apply to its running change.
+    pub fn has_limits(&self) -> bool {
+        !self.limits().is_empty() || self.requests.leavers.values().any(|it| !it.limits.is_empty())
+    }
+
+    /// The holds of its leavers.
+    pub fn holds(&self) -> impl Iterator<Item = crate::Period> {
+        self.requests.leavers.values().filter_map(|it| it.limits.hold)
     }
 
     pub fn revision(&self) -> Revision {
@@ -101,7 +111,7 @@ pub struct Requests {
     /// For those of `replace` that a person named while their rows were in question.
     #[serde(skip_serializing_if = "Choices::is_empty")]
     pub choices: Choices,
-    /// Retiring hosts that it doesn't leave until a rollout comes to it.
+    /// Hosts that it should leave, but doesn't until a rollout comes to it, or since a cancel has kept it there.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub stays_on: BTreeSet<String>,
     /// The specs that `ebb scale` has replaced, oldest first. A file may still hold any of them.
@@ -113,6 +123,11 @@ pub struct Requests {
     /// The running operation's own, in place of the spec's.
     #[serde(skip_serializing_if = "Limits::is_empty")]
     pub limits: Limits,
+    /// The running operation's leavers.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub leavers: BTreeMap<MemberId, Departure>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hold_count: Option<HoldCount>,
     /// When a person last chose the size of a cluster that has `autoscale`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sized_by_hand: Option<Timestamp>,
@@ -160,6 +175,11 @@ pub struct Requests {
 }
 
 impl Requests {
+    /// A change is running that limits could apply to.
+    pub fn is_changing(&self) -> bool {
+        self.origin.is_some() || !self.leavers.is_empty()
+    }
+
     /// No removal may advance, and no folder may go.
     pub fn hold_removals(&self) -> bool {
         self.paused || self.deleted || self.adopted

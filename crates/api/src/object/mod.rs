@@ -1,6 +1,7 @@
 //! What the orchestrator stores.
 
 mod cluster;
+mod departure;
 mod founding;
 mod gateway;
 mod history;
@@ -16,6 +17,7 @@ mod workload;
 use std::{collections::BTreeMap, fmt};
 
 pub use cluster::*;
+pub use departure::*;
 pub use founding::*;
 pub use gateway::*;
 pub use history::*;

@@ -288,11 +288,14 @@ impl Rollout {
     fn expected_seconds(&self, step: &RolloutStep) -> f64 {
         let is_cancelled = |step: &RolloutStep| matches!(step.stage, StepStage::Undoing | StepStage::Dropped);
         let started = || self.steps.iter().filter(|it| it.started_at.is_some() && !is_cancelled(it));
-        let seconds: f64 = started().map(|it| it.seconds).sum();
+        // A hold is as long for any amount of data.
+        let hold = self.limits.hold.map_or(0.0, |hold| hold.0.as_secs_f64());
+        let hold_of = |step: &RolloutStep| if step.seconds >= hold { hold } else { 0.0 };
+        let seconds: f64 = started().map(|it| it.seconds - hold_of(it)).sum();
         match (started().count(), started().map(|it| it.bytes).sum::<u64>()) {
             (0, _) => step.seconds,
             (count, 0) => (seconds / count as f64).max(step.seconds),
-            (_, bytes) => seconds * step.bytes as f64 / bytes as f64,
+            (_, bytes) => seconds * step.bytes as f64 / bytes as f64 + hold_of(step),
         }
     }
 }

@@ -37,6 +37,25 @@ impl Limits {
         }
     }
 
+    /// These, with whatever of `others` is stricter. No window is stricter than another.
+    pub fn tightened(&self, others: &Limits) -> Limits {
+        let (ours, others) = (self.clone().binding(), others.clone().binding());
+        Limits {
+            hold: ours.hold.max(others.hold),
+            window: ours.window.or(others.window),
+            max_p99: ours.max_p99.into_iter().chain(others.max_p99).min_by_key(|it| it.0),
+        }
+    }
+
+    /// The flags that would turn `before` into these.
+    pub fn changes_from(&self, before: &Limits) -> Limits {
+        Limits {
+            hold: (self.hold != before.hold).then(|| self.hold.unwrap_or(Period(Duration::ZERO))),
+            window: (self.window != before.window).then(|| self.window.clone().unwrap_or_else(Window::any)),
+            max_p99: (self.max_p99 != before.max_p99).then(|| self.max_p99.unwrap_or(Objective(None))),
+        }
+    }
+
     /// Without those that only lift a default.
     pub fn binding(self) -> Limits {
         Limits {

@@ -20,7 +20,7 @@ fn only_limits(keys: &str) -> Command {
     limited(Command::Each { clusters: Selection::All, action: Action::Scale(Resize::default()) }, keys)
 }
 
-fn copied_in(model: &mut Model, seconds: u64) -> u64 {
+pub fn copied_in(model: &mut Model, seconds: u64) -> u64 {
     let before = model.database.seen.copied_bytes;
     model.run_for(seconds);
     model.database.seen.copied_bytes - before

@@ -10,6 +10,7 @@ mod crashes;
 mod fleets;
 mod guards;
 mod headroom;
+mod holds;
 mod hosts;
 mod limits;
 mod load;

@@ -254,9 +254,15 @@ impl Transaction<'_> {
         asker: Asker,
     ) -> Preview {
         let (name, origin) = (cluster.name().to_owned(), cluster.revision());
-        let preview = Preview { name, generation: origin.generation, effect: Effect::Changed, ..preview };
+        let mut preview = Preview { name, generation: origin.generation, effect: Effect::Changed, ..preview };
         cluster.requests.claims = claims;
         self.begin_operation(&mut cluster, origin, Effect::Changed, what.into(), asker);
+        self.record_departures(
+            &mut cluster,
+            super::specs::intent_of(what, false, asker),
+            &mut preview,
+            asker,
+        );
         self.put_cluster(cluster);
         preview
     }

@@ -157,6 +157,7 @@ impl Transaction<'_> {
         if pace.at_once == 0 {
             return Err(Error::invalid("--at-once must be 1 or more"));
         }
+        let asker = Asker { intent: Some(ebb_plan::Intent::Rollout), ..asker };
         let (freed_hosts, previews) = self.rehearse(|rehearsal| {
             rehearsal.roll_through(&changes, pace.at_once, asker).map(|it| (rehearsal.freed_hosts(&it), it))
         })?;
@@ -194,7 +195,8 @@ impl Transaction<'_> {
                 labels: it.metadata.labels.clone(),
                 annotations: it.metadata.annotations.clone(),
             });
-            let (bytes, seconds) = (preview.bytes_to_move, preview.eta_seconds.unwrap_or(0.0));
+            let hold = preview.limits.hold.map_or(0.0, |hold| hold.0.as_secs_f64());
+            let (bytes, seconds) = (preview.bytes_to_move, preview.eta_seconds.unwrap_or(0.0) + hold);
             let mut step = RolloutStep {
                 cluster,
                 change,

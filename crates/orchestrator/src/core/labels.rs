@@ -39,9 +39,21 @@ impl Transaction<'_> {
             self.notice(None, "Labelled", format!("{message}, by {}", asker.by));
             outcome.messages.push(message);
         }
-        for cluster in Vec::from_iter(self.objects().clusters.values().cloned()) {
+        for mut cluster in Vec::from_iter(self.objects().clusters.values().cloned()) {
+            // A cancel may have kept the cluster on a host that it doesn't select, until somebody asks again.
+            let is_asked_again = |host: &&Host| {
+                !host.retiring
+                    && cluster.requests.stays_on.contains(&host.metadata.name)
+                    && labels.keys().any(|key| cluster.spec.host_selector.contains_key(key))
+            };
+            let asked_again = Vec::from_iter(after.iter().filter(is_asked_again).map(|it| &it.metadata.name));
+            if !asked_again.is_empty() {
+                cluster.requests.stays_on.retain(|host| !asked_again.contains(&host));
+                self.put_cluster(cluster.clone());
+            }
             let differs = |host: &&Host| {
                 cluster.spec.selects(host) != cluster.spec.selects(&before[&host.metadata.name])
+                    || asked_again.contains(&&host.metadata.name)
             };
             self.follow_labels(&cluster, &Vec::from_iter(after.iter().filter(differs)), asker, &mut outcome)?;
         }

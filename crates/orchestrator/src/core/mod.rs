@@ -23,6 +23,7 @@ mod gateway_tokens;
 mod gateways;
 mod graves;
 mod history;
+mod holds;
 mod identity;
 mod invariants;
 mod keepers;
@@ -64,7 +65,6 @@ pub use archive::Page;
 pub(crate) use audit::{AuditEntry, clusters_in};
 pub(crate) use clocks::credential_time;
 pub use commands::clusters_to_observe;
-pub use destroy::last_look;
 use ebb_api::{
     Cluster, Grave, Objects, Release, Reply, Request, Result, RootKey, Secret, Serial, Uid, highest_serial,
 };
@@ -80,6 +80,16 @@ pub(crate) use upgrade::{check_host_version, check_is_not_retired};
 
 /// The reason of an event.
 pub const STATE_CHANGED: &str = "StateChanged";
+
+/// The observation that this request is judged by. It must be asked for after the request has come.
+pub fn last_look(objects: &Objects, request: &Request) -> Option<(String, Evidence)> {
+    match request {
+        Request::Operate(batch) if holds::needs_an_observation(objects, batch) => {
+            Some((batch.cluster.clone(), Evidence::Heartbeats))
+        }
+        _ => destroy::last_look(objects, request),
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Now {
@@ -164,6 +174,7 @@ pub struct Core {
     /// Of the clusters that rollouts are at.
     streaks: BTreeMap<String, rollouts::Streak>,
     meters: usage::Meters,
+    hold_readings: holds::Readings,
     autoscale_failures: BTreeMap<String, review::Failure>,
     upgrade: upgrade::Progress,
     token_ends: countdowns::Countdowns<String>,
@@ -204,6 +215,7 @@ impl Core {
             tickets: BTreeMap::new(),
             streaks: BTreeMap::new(),
             meters: Default::default(),
+            hold_readings: BTreeMap::new(),
             autoscale_failures: BTreeMap::new(),
             upgrade: Default::default(),
             token_ends: Default::default(),
@@ -222,6 +234,7 @@ impl Core {
         // An earlier release may have stored them, or an installation whose key was lost.
         core.objects.records.values_mut().for_each(|record| record.sign(&core.settings.root_key));
         core.restored_version = core.objects.version;
+        core.hold_readings = holds::first_readings(&core.objects, now.monotonic);
         core.must_migrate =
             core.objects.version > 0 && highest_serial(core.objects.records.values()).term == 0;
         for cluster in core.objects.clusters.values_mut() {
@@ -297,6 +310,7 @@ impl Core {
         transaction.end_contests();
         transaction.end_overlaps();
         transaction.end_tokens();
+        transaction.count_holds();
         transaction.archive_ledgers();
         transaction.finish(true)
     }
@@ -346,7 +360,7 @@ impl Transaction<'_> {
             Request::SetEndpoint { cluster, address, replaces } => {
                 self.set_endpoint(&cluster, address, replaces).map(|()| None)?
             }
-            Request::Operate(batch) => self.operate(batch).map(|()| None)?,
+            Request::Operate(batch) => self.operate(batch, observed).map(|()| None)?,
             Request::NoteState { cluster, warning, message } => {
                 self.event(Some(&cluster), warning, STATE_CHANGED, message);
                 None

@@ -6,7 +6,7 @@ use ebb_api::{
 };
 use ebb_protocol::{MemberId, guard::Guard};
 
-use super::Transaction;
+use super::{Observations, Transaction};
 use crate::lookup;
 
 /// A cluster part-way through a batch.
@@ -44,7 +44,7 @@ impl Transaction<'_> {
         }
     }
 
-    pub(super) fn operate(&mut self, batch: Batch) -> Result<()> {
+    pub(super) fn operate(&mut self, batch: Batch, observed: &Observations) -> Result<()> {
         self.check_lease(batch.lease)?;
         if matches!(batch.writes[..], [Write::AbandonRestore]) {
             return self.check_is_destroyed(batch.cluster_id);
@@ -73,12 +73,14 @@ impl Transaction<'_> {
         if batch.writes.is_empty() && !cluster.state.initialised {
             self.check_no_request_is_missed()?;
         }
+        self.check_holds(&batch, observed)?;
         let is_question = matches!(batch.writes[..], [Write::CheckFounding]);
         let mut working = Working { first_unused_member: cluster.state.next_member, cluster };
         for write in batch.writes {
             self.write(&mut working, write)?;
         }
         if decides && !is_question {
+            self.follow_leavers(&mut working.cluster);
             self.put_cluster(working.cluster);
         }
         Ok(())
@@ -150,7 +152,8 @@ impl Transaction<'_> {
             Write::Finish => {
                 (cluster.requests.origin, cluster.requests.claims) = Default::default();
                 cluster.requests.called_back.clear();
-                cluster.requests.limits = Default::default();
+                let requests = &mut cluster.requests;
+                (requests.limits, requests.leavers, requests.hold_count) = Default::default();
                 self.finish_changes(cluster);
                 self.finish_rebalance(cluster)?;
             }
@@ -251,6 +254,9 @@ impl Transaction<'_> {
         if !stage.may_follow(last) {
             let last = last.map_or("not in the ledger".into(), |last| last.to_string());
             return Err(Error::conflict(format!("{member} is {last}, so it cannot become {stage}")));
+        }
+        if *stage == Stage::Cancelled {
+            working.cluster.requests.leavers.remove(member_id);
         }
         self.append(working.cluster.id, record);
         Ok(())

@@ -21,8 +21,8 @@ pub(super) struct Failure {
 }
 
 fn is_steered(cluster: &Cluster) -> bool {
-    let has_objective = cluster.requests.origin.is_some() && cluster.limits().max_p99.is_some();
-    !cluster.requests.deleted && (has_objective || cluster.state.throttle.is_some())
+    let may_have_an_objective = cluster.requests.origin.is_some() && cluster.has_limits();
+    !cluster.requests.deleted && (may_have_an_objective || cluster.state.throttle.is_some())
 }
 
 impl Transaction<'_> {

@@ -68,7 +68,8 @@ impl Transaction<'_> {
     pub(super) fn scale_and_leave(&mut self, name: &str, resize: &Resize, asker: Asker) -> Result<Preview> {
         let hosts = resize.retired_hosts();
         self.set_stays_on(name, hosts, false)?;
-        let preview = self.scale(name, resize, asker)?;
+        let intent = asker.intent.or((!hosts.is_empty()).then_some(ebb_plan::Intent::Other));
+        let preview = self.scale(name, resize, Asker { intent, ..asker })?;
         if preview.effect == Effect::Unchanged && self.uses(name, hosts) {
             return self.carry_out(name, &StepChange::Vacate(hosts.to_vec()), asker);
         }
@@ -177,9 +178,20 @@ impl Transaction<'_> {
     /// leaving is no longer retired, if the asker may decide that.
     pub(super) fn keep_hosts_of_held_leavers(&mut self, name: &str, asker: Asker) -> Result<()> {
         let cluster = lookup::running_cluster(self.objects(), name)?;
-        if cluster.requests.origin.is_none() || cluster.limits().hold.is_none() {
+        let Some(origin) = cluster.requests.origin.as_ref().filter(|_| super::holds::may_hold(cluster))
+        else {
             return Ok(());
-        }
+        };
+        // The members that were made for a new `hostSelector` are the ones that the cancel takes back.
+        let has_lost_its_label = |host: &String| {
+            self.objects()
+                .hosts
+                .get(host)
+                .is_some_and(|it| !cluster.spec.selects(it) && !origin.spec.selects(it))
+        };
+        let unlabelled =
+            self.objects().volumes_of(name).map(|(_, it)| it.host.clone()).filter(has_lost_its_label);
+        self.set_stays_on(name, &Vec::from_iter(unlabelled), true)?;
         let is_retiring =
             |host: &String| self.objects().hosts.get(host).is_some_and(|it| it.retiring && !it.forgotten);
         let hosts =

@@ -9,6 +9,7 @@ use ebb_api::{
     ManifestMetadata, Metadata, PastChange, Preview, Resize, Result, Revision, Rollback, Secret, Snapshot,
     Terms, member_name,
 };
+use ebb_plan::Intent;
 use ebb_protocol::{
     ClusterId, MemberId,
     admin::Observation,
@@ -32,12 +33,14 @@ pub(super) struct Asker<'a> {
     /// It is a step of a rollout, and no person's later request.
     pub is_rollout: bool,
     pub terms: &'a Terms,
+    /// What the request is, where its effect on one cluster doesn't show that.
+    pub intent: Option<Intent<'a>>,
 }
 
 impl<'a> Asker<'a> {
     pub fn new(by: &'a str, observed: &'a Observations) -> Self {
         static PLAIN: LazyLock<Terms> = LazyLock::new(Terms::default);
-        Asker { by, observed, is_forced: false, is_rollout: false, terms: &PLAIN }
+        Asker { by, observed, is_forced: false, is_rollout: false, terms: &PLAIN, intent: None }
     }
 }
 
@@ -193,6 +196,7 @@ impl Transaction<'_> {
         }
         let names: Vec<_> = members.iter().map(|&member| member_name(name, member)).collect();
         self.note_replaced(name, &members);
+        let asker = Asker { intent: Some(Intent::Replace(&members)), ..asker };
         Ok(self.accept(snapshot.cluster, admission, format!("replace {}", names.join(", ")), asker))
     }
 
@@ -217,7 +221,6 @@ impl Transaction<'_> {
         asker: Asker,
     ) -> Result<Preview> {
         origin.spec.keep_guards_of(&cluster.spec);
-        cluster.requests.limits = Limits::default();
         cluster.state.rollback = None;
         let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::go_back(&snapshot, observed, origin, replace, self.now.wall)?;
@@ -283,6 +286,10 @@ impl Transaction<'_> {
             }
             _ => Effect::Unchanged,
         };
+        let Limits { hold, window, max_p99 } = spec.limits();
+        let changes_only_limits = spec == ClusterSpec { hold, window, max_p99, ..cluster.spec.clone() }
+            && (&layout, &replace) == (&cluster.layout, &cluster.requests.replace)
+            && (relabelled.is_empty() || asker.terms.limits.is_empty());
         if spec.autoscale != cluster.spec.autoscale {
             cluster.requests.sized_by_hand = None;
         } else if spec.members != cluster.spec.members {
@@ -300,14 +307,14 @@ impl Transaction<'_> {
         cluster.requests.adopted &= is_only_relabelled;
         carry_rollback(&mut cluster);
         let (name, generation) = (cluster.name().to_owned(), cluster.metadata.generation);
+        let intent = intent_of(&what, changes_only_limits, asker);
         if effect != Effect::Unchanged {
             cluster.requests.claims = claims;
             let what = if what == "apply" { format!("apply generation {generation}") } else { what };
             let origin = if effect == Effect::Created { cluster.revision() } else { before };
             self.begin_operation(&mut cluster, origin, effect, what, asker);
-        } else if cluster.requests.origin.is_none() {
-            cluster.requests.limits = Limits::default();
         }
+        self.record_departures(&mut cluster, intent, &mut preview, asker);
         self.reaffirm(&mut cluster);
         if self.objects().clusters.get(&name) != Some(&cluster) {
             self.put_cluster(cluster);
@@ -325,9 +332,6 @@ impl Transaction<'_> {
         asker: Asker,
     ) {
         let (by, before) = (asker.by, (effect == Effect::Changed).then(|| origin.clone()));
-        if what == PastChange::CANCEL {
-            cluster.requests.limits = Limits::default();
-        }
         carry_rollback(cluster);
         cluster.requests.origin.get_or_insert(origin);
         let claimed = cluster.requests.claims.keys().copied();
@@ -338,18 +342,48 @@ impl Transaction<'_> {
         self.note_change(cluster, before, asker);
     }
 
+    /// The cluster has the request in it, and is yet to be stored.
+    pub(super) fn record_departures(
+        &self,
+        cluster: &mut Cluster,
+        intent: Intent,
+        preview: &mut Preview,
+        asker: Asker,
+    ) {
+        let Some(before) = self.objects().clusters.get(cluster.name()) else { return };
+        if !cluster.requests.is_changing() {
+            cluster.requests.limits = Limits::default();
+            return;
+        }
+        let (snapshot, seen) =
+            (self.objects().snapshot_with(cluster.clone()), asker.observed.get(cluster.name()));
+        let request = (intent, &asker.terms.limits);
+        *cluster = ebb_plan::record_departures(&snapshot, seen, before, request, preview, self.now.wall);
+    }
+
     /// For a request that has nothing but limits.
     pub(super) fn limit(&mut self, name: &str, asker: Asker) -> Result<String> {
         let (limits, by) = (&asker.terms.limits, asker.by);
-        let cluster = self.objects().clusters.get(name).filter(|it| it.requests.origin.is_some());
+        let cluster = self.objects().clusters.get(name).filter(|it| it.requests.is_changing());
         let Some(mut cluster) = cluster.cloned() else {
             return Ok(format!("no change is running on {name}"));
         };
         cluster.requests.limits = limits.or(&cluster.requests.limits);
+        self.record_departures(&mut cluster, Intent::Limit, &mut Preview::default(), asker);
         self.reaffirm(&mut cluster);
         self.put_cluster(cluster);
         self.notice(Some(name), "Limited", format!("{limits}, by {by}"));
         Ok(format!("the change of {name} now has {limits}"))
+    }
+}
+
+pub(super) fn intent_of<'a>(what: &str, changes_only_limits: bool, asker: Asker<'a>) -> Intent<'a> {
+    match asker.intent {
+        _ if what == PastChange::CANCEL => Intent::Cancel,
+        _ if asker.is_rollout => Intent::Rollout,
+        Some(intent) => intent,
+        None if changes_only_limits => Intent::Limit,
+        None => Intent::Other,
     }
 }
 

@@ -10,7 +10,7 @@ use ebb_protocol::MemberId;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Inspection};
 use ebb_protocol::format::Features;
 
-use super::model::{Model, clock, delete_all_pods};
+use super::model::{Model, delete_all_pods};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Crash {
@@ -46,7 +46,7 @@ impl Model {
 
 impl Orchestrator for Link<'_, '_> {
     fn now(&self) -> jiff::Timestamp {
-        clock(self.0.borrow().elapsed).wall
+        self.0.borrow().now()
     }
 
     fn features(&self) -> Features {

@@ -7,6 +7,7 @@
 //! The operator's own tests tell their stories on the same [`Model`].
 
 mod database;
+pub mod limits;
 mod links;
 mod model;
 

@@ -32,6 +32,8 @@ pub struct Model {
     pub dark: BTreeSet<String>,
     /// Those of them whose pods run on, since only their agents are cut off.
     pub running_in_the_dark: BTreeSet<String>,
+    /// What ran there when the orchestrator last started, whose store may not know of it.
+    unreported: Vec<Pod>,
     /// What a member runs with instead of its pod's config, until the pod is replaced.
     pub drifted: BTreeMap<Uid, MemberConfig>,
     /// Hosts that lack the memory for any config.
@@ -54,6 +56,8 @@ pub struct Model {
     pub folders: BTreeMap<Uid, VolumeLabel>,
     pub records: BTreeMap<String, Vec<RequestRecord>>,
     pub(super) elapsed: Duration,
+    /// How far the orchestrator's and the operator's time of day is ahead.
+    pub clock_error: jiff::SignedDuration,
     /// In the last step. It doesn't while hosts rejoin.
     pub(super) has_looked_at_rollouts: bool,
 }
@@ -98,23 +102,25 @@ pub fn delete_all_pods() -> Command {
     Command::DeletePods { pods: PodSelection::All, new_addresses: false }
 }
 
-pub(super) fn clock(elapsed: Duration) -> Now {
-    Now { wall: jiff::Timestamp::UNIX_EPOCH + elapsed, monotonic: elapsed }
-}
-
 impl Model {
     /// Three hosts in each zone, and no cluster.
     pub fn with_zones(zones: &str) -> Model {
         let hosts =
             zones.chars().flat_map(|zone| (1..=3).map(move |n| (format!("{zone}-{n}"), zone.to_string())));
         let mut model = Model {
-            core: Core::restore([], Settings::default(), 0, clock(Duration::ZERO)),
+            core: Core::restore(
+                [],
+                Settings::default(),
+                0,
+                Now { wall: jiff::Timestamp::UNIX_EPOCH, monotonic: Duration::ZERO },
+            ),
             database: ToyDatabase::default(),
             other_databases: BTreeMap::new(),
             has_looked_at_rollouts: false,
             frozen: BTreeSet::new(),
             dark: BTreeSet::new(),
             running_in_the_dark: BTreeSet::new(),
+            unreported: Vec::new(),
             drifted: BTreeMap::new(),
             cramped: BTreeSet::new(),
             measured: Measured::default(),
@@ -129,6 +135,7 @@ impl Model {
             folders: BTreeMap::new(),
             records: BTreeMap::new(),
             elapsed: Duration::ZERO,
+            clock_error: jiff::SignedDuration::ZERO,
         };
         model.restore_store(0);
         model
@@ -145,9 +152,11 @@ impl Model {
     /// Restarts the orchestrator on the first `length` entries of its store.
     pub fn restore_store(&mut self, length: usize) {
         let running: Vec<Pod> = self.core.objects().pods.values().cloned().collect();
+        self.unreported =
+            running.iter().filter(|it| self.running_in_the_dark.contains(&it.host)).cloned().collect();
         self.saved.truncate(length);
         let seed = self.elapsed.as_millis() as u64;
-        self.core = Core::restore(self.saved.clone(), Settings::default(), seed, clock(self.elapsed));
+        self.core = Core::restore(self.saved.clone(), Settings::default(), seed, self.clock());
         for host in Vec::from_iter(self.hosts.keys().filter(|host| !self.dark.contains(*host)).cloned()) {
             self.join(&host, &running);
         }
@@ -174,10 +183,10 @@ impl Model {
         self.databases().filter_map(|(name, database)| Some((name.into(), database.observe()?))).collect()
     }
 
-    pub(super) fn handle(&mut self, request: Request) -> Result<Reply> {
+    pub fn handle(&mut self, request: Request) -> Result<Reply> {
         let observed =
             if let Request::Report(_) = request { Observations::new() } else { self.observations() };
-        let (reply, entries) = self.core.handle(request, &observed, clock(self.elapsed))?;
+        let (reply, entries) = self.core.handle(request, &observed, self.clock())?;
         self.saved.extend(entries);
         Ok(reply)
     }
@@ -212,7 +221,7 @@ impl Model {
     /// One turn each for the agents, the database and the operator.
     pub fn step(&mut self) {
         self.elapsed += TICK;
-        self.saved.extend(self.core.tick(clock(self.elapsed)));
+        self.saved.extend(self.core.tick(self.clock()));
         self.run_agents();
         let mut names = BTreeSet::from_iter(self.core.objects().clusters.keys().cloned());
         names.insert(NAME.into());
@@ -279,9 +288,9 @@ impl Model {
         let Some(Pod { metadata, host, mut status, .. }) = self.snapshot().pods.remove(&member) else {
             return;
         };
-        status.note_exit(Exit { at: clock(self.elapsed).wall, code, message: message.into() });
+        status.note_exit(Exit { at: self.clock().wall, code, message: message.into() });
         for pid in [None, Some(1)] {
-            let started_at = Some(clock(self.elapsed).wall);
+            let started_at = Some(self.clock().wall);
             let (name, status) = (metadata.name.clone(), PodStatus { pid, started_at, ..status.clone() });
             let pods = vec![PodReport { name, uid: metadata.uid, status }];
             self.handle(Request::Report(Report { host: host.clone(), pods, ..Default::default() })).unwrap();
@@ -368,7 +377,7 @@ impl Model {
                 name: pod.metadata.name.clone(),
                 uid: pod.metadata.uid,
                 status: PodStatus {
-                    started_at: Some(clock(self.elapsed).wall),
+                    started_at: Some(self.clock().wall),
                     ..start(pod, self.cramped.contains(&pod.host))
                 },
             };
@@ -390,7 +399,19 @@ impl Model {
         };
         let config =
             |pod: &Pod| self.drifted.get(&pod.metadata.uid).copied().unwrap_or(pod.config().unwrap().into());
-        self.core.objects().pods_of(name).filter(heard).map(|(id, pod)| (id, config(pod))).collect()
+        let unreported = self.unreported.iter().filter(|it| self.dark.contains(&it.host));
+        let unreported = unreported.filter_map(|pod| {
+            split_member_name(&pod.metadata.name)
+                .filter(|(cluster, _)| *cluster == name)
+                .map(|(_, id)| (id, pod))
+        });
+        self.core
+            .objects()
+            .pods_of(name)
+            .chain(unreported)
+            .filter(heard)
+            .map(|(id, pod)| (id, config(pod)))
+            .collect()
     }
 
     pub fn run_for(&mut self, seconds: u64) {
@@ -459,8 +480,20 @@ impl Model {
         self.handle(Request::Operate(batch)).expect("the batch is current");
     }
 
+    /// Restarts the orchestrator on the cluster as release 0.6.0 would have stored it.
+    pub fn drop_departures(&mut self) {
+        let mut cluster = self.snapshot().cluster;
+        (cluster.requests.leavers, cluster.requests.hold_count) = Default::default();
+        self.saved.push(Entry::Change(Change::Cluster(NAME.into(), Some(cluster.into())).into()));
+        self.restore_store(self.saved.len());
+    }
+
+    fn clock(&self) -> Now {
+        Now { wall: jiff::Timestamp::UNIX_EPOCH + self.elapsed + self.clock_error, monotonic: self.elapsed }
+    }
+
     pub fn now(&self) -> jiff::Timestamp {
-        clock(self.elapsed).wall
+        self.clock().wall
     }
 
     pub fn snapshot(&self) -> Snapshot {
@@ -468,12 +501,12 @@ impl Model {
     }
 
     pub fn status(&self) -> Status {
-        ebb_plan::status(&self.snapshot(), self.database.observe().as_ref(), clock(self.elapsed).wall)
+        ebb_plan::status(&self.snapshot(), self.database.observe().as_ref(), self.clock().wall)
     }
 
     /// Of every cluster.
     pub fn statuses(&self) -> impl Iterator<Item = Status> {
-        let (objects, observed, now) = (self.core.objects(), self.observations(), clock(self.elapsed).wall);
+        let (objects, observed, now) = (self.core.objects(), self.observations(), self.clock().wall);
         let names = objects.clusters.keys();
         names.map(move |name| ebb_plan::status(&objects.snapshot(name).unwrap(), observed.get(name), now))
     }

@@ -6,3 +6,11 @@ fn a_rollout_keeps_its_pace_through_crashes_and_halts_only_at_lasting_trouble() 
     let failures: Vec<String> = (0..60).into_par_iter().filter_map(broken).collect();
     assert!(failures.is_empty(), "{failures:#?}");
 }
+
+#[test]
+fn no_request_or_fault_ends_a_hold_early_or_starts_a_drain_outside_its_window() {
+    let broken =
+        |seed| ebb_sim::fleet::limits::run(seed).err().map(|broken| format!("seed {seed}: {broken}"));
+    let failures: Vec<String> = (0..100).into_par_iter().filter_map(broken).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
