@@ -98,7 +98,8 @@ With a cold read turned into an ordinary error, all 32 seeds broke. As shipped, 
 
 The usual read-ahead runs a request with every key absent. A script would then take some other branch, and might spin, so it
 only reads `KEYS` ahead. Each other cold key costs a run. A cap on reruns would make a script's fate depend on what is in the
-cache, so the cap is on such keys instead: 1,000.
+cache, so the cap is on such keys instead: 1,000. That still allowed 1,000 runs of 100 ms, so
+[a request's budget](request-budget.md) later came to cover all its runs, and a run to find many cold keys.
 
 ## A full cluster
 

@@ -2,17 +2,12 @@
 //!
 //! Its time has no bound otherwise: it compares each string with all in the state that Lua hashes alike.
 
-use std::time::Duration;
-
 use mlua::{Function, Lua, LuaString, Result, Table};
 
-use crate::budget::Stopwatch;
 use crate::errors::SCRIPT;
 use crate::state::State;
 use crate::{Halt, source};
 
-/// Far more than any script within the limits of `source` needs, unless its strings collide.
-const MOST_TIME: Duration = Duration::from_millis(300);
 const PIECE_BYTES: usize = 256;
 /// `load` takes what begins with this for bytecode, which can corrupt memory.
 const BYTECODE_MARK: &[u8] = b"\x1b";
@@ -31,15 +26,21 @@ impl Compiler {
     }
 
     /// The error is for the client.
-    pub fn compile(&self, lua: &Lua, state: &State, source: &[u8]) -> std::result::Result<Function, String> {
+    pub fn compile(
+        &self,
+        lua: &Lua,
+        state: &State,
+        source: &[u8],
+        has_time: &mut dyn FnMut() -> bool,
+    ) -> std::result::Result<Function, String> {
         let code = source::code(source)?;
         if code.starts_with(BYTECODE_MARK) {
             return Err(compile_error("attempt to load a binary chunk (mode is 't')"));
         }
-        let (mut pieces, mut stopwatch) = (code.chunks(PIECE_BYTES), Stopwatch::default());
+        let mut pieces = code.chunks(PIECE_BYTES);
         let loaded = lua.scope(|scope| {
             let read = scope.create_function_mut(|lua, ()| {
-                if stopwatch.has_just_passed(MOST_TIME) {
+                if !has_time() {
                     state.stop(Halt::Time);
                 }
                 let piece = pieces.next().filter(|_| state.halt.get().is_none());

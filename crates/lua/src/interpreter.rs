@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::compiler::{Compiler, compile_error};
 use crate::library::{self, Environment, redis};
+use crate::ration::ration;
 use crate::state::{MEMORY_BYTES, State};
 use crate::{Budget, Halt, Host, Reply, Script, errors, hook};
 
@@ -37,7 +38,9 @@ pub fn run(script: &Script, host: &mut dyn Host, budget: &mut Budget) -> std::re
 
 /// The error for a script that doesn't compile.
 pub fn check(source: &[u8]) -> Option<String> {
-    with_interpreter(|interpreter| interpreter.compile(source).err())
+    with_interpreter(|interpreter| {
+        ration(source.len(), |has_time| interpreter.compile(source, has_time).err())
+    })
 }
 
 fn with_interpreter<T>(work: impl FnOnce(&mut Interpreter) -> T) -> T {
@@ -91,11 +94,15 @@ impl Interpreter {
         })
     }
 
-    fn compile(&mut self, source: &[u8]) -> std::result::Result<Function, String> {
+    fn compile(
+        &mut self,
+        source: &[u8],
+        has_time: &mut dyn FnMut() -> bool,
+    ) -> std::result::Result<Function, String> {
         if let Some(place) = self.compiled.get(source) {
             return self.functions.raw_get(*place).map_err(compile_error);
         }
-        let function = self.compiler.compile(&self.lua, &self.state, source)?;
+        let function = self.compiler.compile(&self.lua, &self.state, source, has_time)?;
         if self.compiled.len() == COMPILED_SCRIPTS || self.compiled_bytes > COMPILED_SOURCE_BYTES {
             (self.compiled, self.compiled_bytes) = Default::default();
             self.functions.clear().map_err(compile_error)?;
@@ -109,7 +116,10 @@ impl Interpreter {
 
     fn run(&mut self, script: &Script, host: &mut dyn Host) -> Result<Reply> {
         self.state.charge_bytes(script.source.len())?;
-        let function = match self.compile(script.source) {
+        let mut budget = *self.state.budget.borrow();
+        let compiled = budget.beside_scripts(|budget| self.compile(script.source, &mut || budget.has_time()));
+        self.state.budget.replace(budget);
+        let function = match compiled {
             Ok(function) => function,
             Err(error) => return Ok(Reply::Error(error)),
         };

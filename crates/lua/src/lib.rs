@@ -12,6 +12,7 @@ mod hook;
 mod interpreter;
 mod library;
 mod pattern;
+mod ration;
 mod reply;
 mod source;
 mod state;
@@ -40,7 +41,7 @@ pub trait Host {
 
 pub struct Called {
     pub reply: Reply,
-    /// How much the command read and wrote, which the script is charged for.
+    /// Of the values in the reply, which the script is charged for.
     pub bytes: usize,
 }
 

@@ -57,6 +57,7 @@ impl<'a> From<Word<'a>> for Field<'a> {
     }
 }
 
+#[derive(Clone)]
 pub(crate) enum Collection<'a> {
     Hash(Hash<'a>),
     Set(Set<'a>),

@@ -5,6 +5,7 @@ mod edit;
 mod expiry;
 pub(crate) mod float;
 mod parse;
+mod spending;
 
 use bytes::Bytes;
 use ebb_protocol::slots::MAX_VALUE_BYTES;
@@ -15,6 +16,7 @@ use self::draft::Text;
 pub(crate) use self::draft::{Draft, MAX_REPLY_BYTES, MAX_REWRITTEN_BYTES, REPLY_TOO_LARGE, Stop, lone_get};
 use self::expiry::Expiry;
 pub(crate) use self::expiry::{OnlyIf, Unit, When, shown};
+pub use self::spending::Spending;
 use crate::collection::Invocation;
 use crate::reply::{OK, Reply};
 use crate::script::Script;

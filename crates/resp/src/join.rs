@@ -70,7 +70,13 @@ impl Request {
         keys.iter().for_each(|key| by_slot.entry(slot_of(key)).or_default().push(key.clone()));
         let part = |(slot, keys): (u16, Vec<Bytes>)| {
             let bytes = Size::of(&keys).memory();
-            Request { slot, bytes, work: Work::One(Call::from(command(keys))), ..*self }
+            Request {
+                slot,
+                bytes,
+                work: Work::One(Call::from(command(keys))),
+                spending: Default::default(),
+                ..*self
+            }
         };
         by_slot.into_iter().map(part).collect()
     }

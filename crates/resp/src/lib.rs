@@ -38,6 +38,7 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::users::Users;
 
 pub use collection::{MAX_COLLECTION_BYTES, commands_for, fits, in_unix_time, maker_of};
+pub use command::Spending;
 pub use ebb_protocol::old_dedup::is_old_dedup_record;
 pub use glob::matches;
 pub use hand_over::migration_notice;

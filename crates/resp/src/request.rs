@@ -1,5 +1,7 @@
 //! Work for a shard's primary: one command, a transaction, or a page of a scan.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use ebb_protocol::operation::{Keys, Operation};
 use ebb_protocol::slots::slot_of;
@@ -7,7 +9,7 @@ use ebb_protocol::store::ReadError;
 use ebb_protocol::value::ValueType;
 use serde::{Deserialize, Serialize};
 
-use crate::command::{Command, Draft, MAX_REWRITTEN_BYTES, Stop, lone_get};
+use crate::command::{Command, Draft, MAX_REWRITTEN_BYTES, Spending, Stop, lone_get};
 use crate::once::Once;
 use crate::reply::{Protocol, Reply};
 use crate::scan::Page;
@@ -27,6 +29,8 @@ pub struct Request {
     /// Of its random choices. Its member sets it.
     #[serde(skip)]
     pub(crate) seed: u64,
+    #[serde(skip)]
+    pub(crate) spending: Cell<Spending>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -89,19 +93,40 @@ impl Request {
     pub fn set(key: Bytes, value: Bytes) -> Self {
         let (slot, bytes) = (slot_of(&key), key.len() + value.len());
         let set = Command::plain_set(key, value);
-        Self { name: "set", slot, protocol: Protocol::Resp2, bytes, work: Work::One(set.into()), seed: 0 }
+        Self {
+            name: "set",
+            slot,
+            protocol: Protocol::Resp2,
+            bytes,
+            work: Work::One(set.into()),
+            seed: 0,
+            spending: Cell::default(),
+        }
     }
 
     /// An `EVAL` with at least one key, for the simulator.
     pub fn eval(source: Bytes, keys: Vec<Bytes>, arguments: Vec<Bytes>) -> Self {
         let (slot, bytes) = (slot_of(&keys[0]), source.len());
         let script = Command::Script(Script { source, keys, arguments, is_read_only: false }.into());
-        Self { name: "eval", slot, protocol: Protocol::Resp2, bytes, work: Work::One(script.into()), seed: 0 }
+        Self {
+            name: "eval",
+            slot,
+            protocol: Protocol::Resp2,
+            bytes,
+            work: Work::One(script.into()),
+            seed: 0,
+            spending: Spending::untimed().into(),
+        }
     }
 
     /// Every copy of a request must get the same seed, so that it has the reply of its preview.
     pub fn seed(&mut self, seed: u64) {
         self.seed = seed;
+    }
+
+    /// A member carries it from one copy of the request to the next.
+    pub fn spending(&self) -> &Cell<Spending> {
+        &self.spending
     }
 
     /// Of its command, in lower case. Only its gateway knows it.
@@ -195,7 +220,7 @@ impl Request {
         if self.is_judged_by_effects() {
             // One that meets a limit writes nothing.
             let mut adds_data = false;
-            Draft::run(keys, self.seed, |keys| {
+            Draft::run(keys, (self.seed, &self.spending), |keys| {
                 self.run_calls(keys)?;
                 adds_data = keys.adds_data()?;
                 Err(Stop::Error(Reply::Null))
@@ -204,7 +229,7 @@ impl Request {
         }
         let mut is_needed = true;
         // For its limit on reads.
-        Draft::run(keys, self.seed, |keys| {
+        Draft::run(keys, (self.seed, &self.spending), |keys| {
             is_needed = match &self.work {
                 Work::Transaction(Some(once), ..) => keys.token(&once.token)?.is_none(),
                 _ => self.calls().iter().try_fold(false, |is_needed, call| match &call.once {
@@ -267,7 +292,11 @@ impl Request {
             }
         }
         let run_all = |keys: &mut Draft| {
-            calls.iter().map(|call| call.run(keys)).collect::<Result<_, _>>().map(Reply::Array)
+            calls
+                .iter()
+                .map(|call| keys.check_time().and_then(|()| call.run(keys)))
+                .collect::<Result<_, _>>()
+                .map(Reply::Array)
         };
         match once {
             Some(once) => once.run(keys, run_all),
@@ -294,10 +323,14 @@ impl Operation for Request {
     fn run(&self, keys: &mut dyn Keys) -> Result<Reply, ReadError> {
         match &self.work {
             Work::One(Call { once: None, command: Command::Get(key) }) => lone_get(keys, key),
-            Work::One(_) | Work::Transaction(..) => Draft::run(keys, self.seed, |keys| self.run_calls(keys)),
+            Work::One(_) | Work::Transaction(..) => {
+                Draft::run(keys, (self.seed, &self.spending), |keys| self.run_calls(keys))
+            }
             Work::Scan(page) => page.run(keys, None),
             Work::ScanOf(page, wanted) => page.run(keys, Some(*wanted)),
-            Work::Watch(names, _) => Draft::run(keys, self.seed, |keys| watch::watch(keys, names)),
+            Work::Watch(names, _) => {
+                Draft::run(keys, (self.seed, &self.spending), |keys| watch::watch(keys, names))
+            }
             Work::AcrossSlots(_) => unreachable!("a gateway splits it"),
         }
     }

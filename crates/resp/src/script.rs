@@ -104,14 +104,17 @@ impl Script {
         if draft.is_rehearsal() {
             return self.keys.iter().try_for_each(|key| draft.read_ahead(key)).map(|()| Reply::Null);
         }
+        draft.check_time()?;
+        draft.allow_guesses();
         let Self { source, keys, arguments, .. } = self;
         let script = ebb_lua::Script { source, keys, arguments, seed: draft.random().random() };
-        let (mut budget, written_before) = (draft.scripts.budget, draft.written_bytes());
+        let mut budget = draft.budget;
         let mut commands = Commands::new(self, draft);
         let outcome = ebb_lua::run(&script, &mut commands, &mut budget);
         let stop = commands.stop;
-        let steps = budget.steps() - std::mem::replace(&mut draft.scripts.budget, budget).steps();
-        draft.note_made(steps * BYTES_FOR_A_STEP + draft.written_bytes() - written_before);
+        let steps = budget.steps() - std::mem::replace(&mut draft.budget, budget).steps();
+        draft.note_made(steps * BYTES_FOR_A_STEP);
+        draft.check_time()?;
         let reply = replies::from_script(outcome.map_err(|halt| match halt {
             Halt::ByHost => stop.expect("it has halted the script"),
             Halt::Time => Stop::Limit(

@@ -563,6 +563,7 @@ impl Session {
             slot,
             protocol: self.protocol,
             seed: 0,
+            spending: Default::default(),
             bytes: size.memory() + work.padding_bytes(),
             work,
         })

@@ -6,8 +6,10 @@
 //!
 //! Only its gateway knows whether a request is still awaited. So one that has waited for [`HOLD`] is given back before it
 //! costs a read, and comes again if it is. A write that needs no read keeps its place for its whole lifetime.
-//! One that is partway through many reads finds them again when it comes back, or it might never end.
+//! One that is partway through many reads finds them again when it comes back, or it might never end. Nor does it
+//! come back with a new budget.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +20,7 @@ use ebb_protocol::slots::SLOTS;
 use ebb_protocol::store::PendingRead;
 use ebb_protocol::{ShardId, Time};
 use ebb_replication::{Cookie, Deferred, Node};
+use ebb_resp::Spending;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -50,7 +53,7 @@ const FREE_REPLY_BYTES: usize = 256 << 10;
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 /// This many reads are made side by side, and end together.
 const FEW_READS: usize = 16;
-/// A request that can't end with this much of earlier reads begins again. It is more than any reply's values.
+/// A request that can't end with this much of earlier reads begins again, once. It is more than any reply's values.
 const KEPT_READ_BYTES: usize = 80 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 128;
 /// A batch starts at most this many requests, so that a long line doesn't hold up heartbeats.
@@ -82,8 +85,14 @@ pub(super) struct Admission<C> {
     /// Each line once. The one that has waited longest for a start is first.
     turns: VecDeque<(LinkId, u16)>,
     starts_left: usize,
-    /// The reads of requests that were given back partway, by link and request, and until when they are kept.
-    unfinished: FxHashMap<(LinkId, u64), (Vec<PendingRead>, Time)>,
+    /// Of requests that were given back partway, by link and request.
+    unfinished: FxHashMap<(LinkId, u64), Unfinished>,
+}
+
+struct Unfinished {
+    reads: Vec<PendingRead>,
+    spending: Spending,
+    kept_until: Time,
 }
 
 #[derive(Default)]
@@ -170,15 +179,20 @@ impl<C: Command> Admission<C> {
         }
         let sent = forward.sent.or(forward.stamp.turn.map(|turn| turn.lifetime.sent)).unwrap_or_default();
         let arrived = node.now().saturating_sub(self.unread_for.min(self.clock.now().saturating_sub(sent)));
-        let (earlier_reads, _) = self.unfinished.remove(&(link, forward.id.request)).unwrap_or_default();
         let mut request = Waiting {
             forward,
             reads: Vec::new(),
-            earlier_reads,
+            earlier_reads: Vec::new(),
             wanted_room: 0,
             arrived,
             reads_from: arrived,
         };
+        if let Some(Unfinished { reads, spending, .. }) =
+            self.unfinished.remove(&(link, request.forward.id.request))
+        {
+            request.earlier_reads = reads;
+            request.update_spending(|_| spending);
+        }
         if !self.lines.contains_key(&(link, slot)) && self.may_start(node, link, &request) {
             return self.start(node, link, request);
         }
@@ -221,6 +235,12 @@ impl<C: Command> Admission<C> {
             // If it waits for room, they take as much memory as its reply would.
             if lacks_room || kept_bytes > KEPT_READ_BYTES {
                 (request.reads, request.earlier_reads) = Default::default();
+                let holds_too_much = kept_bytes > KEPT_READ_BYTES && !lacks_room;
+                request.update_spending(if holds_too_much {
+                    Spending::restarted
+                } else {
+                    Spending::forgiven
+                });
             }
             let Some(open) = self.links.get_mut(&link) else { continue };
             open.waiting_bytes += request.bytes();
@@ -285,7 +305,7 @@ impl<C: Command> Admission<C> {
         node: &mut Node<S, Forwarded<C>>,
         has_time: impl Fn() -> bool,
     ) -> bool {
-        self.unfinished.retain(|_, (_, until)| node.now() < *until);
+        self.unfinished.retain(|_, it| node.now() < it.kept_until);
         let unblocked = self.turns.iter().filter(|(link, _)| !self.is_backed_up(*link));
         let wanting =
             unblocked.filter_map(|turn| self.lines[turn].front()).filter(|first| first.wanted_room > 0);
@@ -355,7 +375,13 @@ impl<C: Command> Admission<C> {
                 reads.extend(latest);
                 reads.sort_unstable_by_key(|read| Arc::as_ptr(read).addr());
                 reads.dedup_by(|one, other| Arc::ptr_eq(one, other));
-                self.unfinished.insert((link, id.request), (reads, node.now() + HOLD));
+            }
+            let spending = command.as_ref().and_then(C::spending).map(Cell::get).unwrap_or_default();
+            if !reads.is_empty() || spending != Spending::default() {
+                self.unfinished.insert(
+                    (link, id.request),
+                    Unfinished { reads, spending, kept_until: node.now() + HOLD },
+                );
             }
             return self.give(link, id, arrival, queued, Verdict::Late);
         }
@@ -446,6 +472,10 @@ impl<C: Command> Admission<C> {
 impl<C: Command> Waiting<C> {
     fn began(&self) -> Time {
         self.arrived.saturating_sub(Duration::from_micros(self.forward.age_micros.into()))
+    }
+
+    fn update_spending(&self, change: impl FnOnce(Spending) -> Spending) {
+        self.forward.operation.as_ref().and_then(C::spending).inspect(|spending| spending.update(change));
     }
 
     fn awaits_room(&self) -> bool {

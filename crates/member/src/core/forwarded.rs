@@ -18,7 +18,7 @@ use ebb_protocol::operation::{
     DedupRecord, DedupRecords, Fenced, Keys, Operation, Outcome, Recall, SMALL_REPLY_BYTES, Stamp,
 };
 use ebb_protocol::store::ReadError;
-use ebb_resp::Reply;
+use ebb_resp::{Reply, Spending};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::clock::Clock;
@@ -58,6 +58,10 @@ pub trait Command: Operation {
     /// About how long that will be, if it may be long.
     fn reply_bytes(_reply: &Self::Reply) -> usize {
         0
+    }
+    /// What its runs have used of its budget, if it has one.
+    fn spending(&self) -> Option<&Cell<Spending>> {
+        None
     }
     /// The error for a request that needs what no replica can read, if the client knows of one.
     fn damage_error(&self) -> Option<Bytes> {
@@ -105,6 +109,10 @@ impl Command for ebb_resp::Request {
 
     fn reply_bytes(reply: &Reply) -> usize {
         reply.value_bytes()
+    }
+
+    fn spending(&self) -> Option<&Cell<Spending>> {
+        Some(self.spending())
     }
 
     fn damage_error(&self) -> Option<Bytes> {

@@ -15,6 +15,7 @@ const FEW: usize = 16;
 /// What a use of the index counts as.
 const STEPS_OF_A_HASH: usize = 32;
 
+#[derive(Clone)]
 pub(crate) struct Entries<'a, V> {
     items: Vec<(Word<'a>, V)>,
     index: Option<Index<'a>>,
@@ -23,6 +24,7 @@ pub(crate) struct Entries<'a, V> {
     pub(super) meter: Meter<'a>,
 }
 
+#[derive(Clone)]
 struct Index<'a> {
     places: HashMap<Word<'a>, usize>,
     /// Removed items stay in their places, so that the others keep theirs.

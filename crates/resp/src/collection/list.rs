@@ -13,6 +13,7 @@ const ENDS: [&str; 2] = ["left", "right"];
 const ZERO_RANK: &str = "ERR RANK can't be zero: use 1 to start from the first match, 2 from the second ... \
     or use negative to start from the end of the list";
 
+#[derive(Clone)]
 pub(crate) struct List<'a> {
     elements: VecDeque<Word<'a>>,
     is_changed: bool,

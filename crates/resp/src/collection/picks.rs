@@ -11,7 +11,7 @@ use crate::reply::{Reply, SYNTAX_ERROR};
 use crate::table::is;
 
 /// Finds the entries under a key.
-type Open<'a, V> = for<'k> fn(&'k mut Draft<'a>, Word<'a>) -> Result<&'k mut Entries<'a, V>, Stop>;
+pub(super) type Open<'a, V> = for<'k> fn(&'k mut Draft<'a>, Word<'a>) -> Result<&'k mut Entries<'a, V>, Stop>;
 
 pub(super) fn field<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
     with_values(keys, words, "withvalues", Draft::hash)

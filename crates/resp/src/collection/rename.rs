@@ -7,16 +7,16 @@ use crate::command::{Draft, Stop};
 use crate::reply::{NO_SUCH_KEY, OK, Reply, SYNTAX_ERROR};
 use crate::table::is;
 
-pub(super) fn rename(keys: &mut Draft, words: &[Word]) -> Outcome {
+pub(super) fn rename<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
     move_key(keys, words[0], words[1], true).map(|_| OK)
 }
 
-pub(super) fn rename_if_absent(keys: &mut Draft, words: &[Word]) -> Outcome {
+pub(super) fn rename_if_absent<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
     move_key(keys, words[0], words[1], false).map(number)
 }
 
 /// Returns whether it was moved.
-fn move_key(keys: &mut Draft, from: Word, to: Word, replaces: bool) -> Result<bool, Stop> {
+fn move_key<'a>(keys: &mut Draft<'a>, from: Word, to: Word<'a>, replaces: bool) -> Result<bool, Stop> {
     let value = keys.sealed(from)?.ok_or(NO_SUCH_KEY)?;
     if from == to || !replaces && keys.presence(to)?.is_some() {
         return Ok(false);
@@ -25,7 +25,7 @@ fn move_key(keys: &mut Draft, from: Word, to: Word, replaces: bool) -> Result<bo
     keys.put_sealed(to, value).map(|()| true)
 }
 
-pub(super) fn copy(keys: &mut Draft, words: &[Word]) -> Outcome {
+pub(super) fn copy<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
     let (mut replaces, mut options) = (false, words[2..].iter());
     while let Some(option) = options.next() {
         if is(option, "replace") {

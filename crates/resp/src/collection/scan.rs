@@ -1,5 +1,6 @@
 //! `HSCAN`, `SSCAN` and `ZSCAN`. A collection is read whole, so its first page is its last, as with Valkey's small ones.
 
+use super::picks::Open;
 use super::replies::{Element, each};
 use super::words::integer;
 use super::{Outcome, Word};
@@ -12,32 +13,30 @@ use crate::{double, glob};
 const TOO_SLOW: &str = "ERR pattern takes too long to match: use a shorter one";
 
 pub(super) fn hash<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
-    parse_cursor(words[1])?;
-    let all = keys.hash(words[0])?.all().to_vec();
-    page(keys, all, &words[2..], Some("novalues"), |keys, value| value.reply(keys))
+    page(keys, words, Draft::hash, Some("novalues"), |keys, value| value.reply(keys))
 }
 
 pub(super) fn set<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
-    parse_cursor(words[1])?;
-    let all = keys.set(words[0])?.all().to_vec();
-    page(keys, all, &words[2..], None, |_, ()| Ok(Reply::Null))
+    page(keys, words, Draft::set, None, |_, ()| Ok(Reply::Null))
 }
 
 pub(super) fn sorted_set<'a>(keys: &mut Draft<'a>, words: &[Word<'a>]) -> Outcome {
-    parse_cursor(words[1])?;
-    let all = keys.sorted_set(words[0])?.all().to_vec();
-    page(keys, all, &words[2..], Some("noscores"), |keys, score| double::print(score).as_bytes().reply(keys))
+    let open: Open<'a, f64> = |keys, key| Ok(keys.sorted_set(key)?.in_order());
+    page(keys, words, open, Some("noscores"), |keys, score| double::print(score).as_bytes().reply(keys))
 }
 
 /// `bare` is the option that leaves the values out, for a type that has any.
-fn page<V: Copy>(
-    keys: &mut Draft,
-    mut all: Vec<(Word, V)>,
-    options: &[Word],
+fn page<'a, V: Copy>(
+    keys: &mut Draft<'a>,
+    words: &[Word<'a>],
+    open: Open<'a, V>,
     bare: Option<&str>,
     reply: fn(&mut Draft, V) -> Outcome,
 ) -> Outcome {
-    let (pattern, has_values) = if all.is_empty() { (None, false) } else { parse(options, bare)? };
+    parse_cursor(words[1])?;
+    let entries = open(keys, words[0])?;
+    let (pattern, has_values) = if entries.len() == 0 { (None, false) } else { parse(&words[2..], bare)? };
+    let mut all = entries.all().to_vec();
     keys.meter().steps(all.len());
     if let Some(pattern) = pattern {
         let mut steps = MAX_MATCH_STEPS;

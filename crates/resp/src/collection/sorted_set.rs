@@ -13,8 +13,11 @@ use crate::table::is;
 
 /// What sorting counts as, for each member that is out of place.
 const STEPS_OF_SORTING: usize = 40;
+/// That covers comparing so much of two members. If they are alike so far, all their bytes count.
+const START_BYTES: usize = 256;
 
 /// Its members are put in order only when that is asked for, so that adding many takes one sort. No score is NaN.
+#[derive(Clone)]
 pub(crate) struct SortedSet<'a> {
     members: Entries<'a, f64>,
     out_of_place: usize,
@@ -51,7 +54,15 @@ impl<'a> SortedSet<'a> {
     pub(super) fn in_order(&mut self) -> &mut Entries<'a, f64> {
         if self.out_of_place > 0 {
             self.members.meter.steps(self.len() + STEPS_OF_SORTING * std::mem::take(&mut self.out_of_place));
-            self.members.rearranged().sort_by(order);
+            let meter = self.members.meter;
+            self.members.rearranged().sort_by(|one, other| {
+                let shorter = one.0.len().min(other.0.len());
+                if shorter > START_BYTES && one.1 == other.1 && one.0[..START_BYTES] == other.0[..START_BYTES]
+                {
+                    meter.bytes(shorter);
+                }
+                order(one, other)
+            });
         }
         &mut self.members
     }

@@ -5,6 +5,7 @@
 
 mod any;
 mod collections;
+mod guesses;
 mod scripts;
 mod strings;
 
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use bumpalo::Bump;
 use bytes::Bytes;
+use ebb_lua::Budget;
 use ebb_protocol::expiry::Now;
 use ebb_protocol::key_map::KeyMap;
 use ebb_protocol::operation::Keys;
@@ -23,7 +25,9 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use self::collections::Unpacked;
+use self::guesses::Guesses;
 pub(crate) use self::strings::{Text, lone_get};
+use super::spending::{Spending, TOO_LONG};
 use crate::collection::{Meter, Word};
 use crate::reply::Reply;
 use crate::script::Usage;
@@ -68,7 +72,9 @@ pub(crate) struct Draft<'a> {
     arena: &'a Bump,
     meter: Meter<'a>,
     held_bytes: usize,
+    pub budget: Budget,
     pub scripts: Usage,
+    guesses: Guesses,
     seed: u64,
     random: Option<SmallRng>,
     tokens: HashMap<Token, Bytes>,
@@ -84,9 +90,14 @@ impl<'a> Draft<'a> {
     /// A request that meets a limit gets only that error. Runs with the same `seed` make the same random choices.
     pub fn run(
         keys: &mut dyn Keys,
-        seed: u64,
+        (seed, spending): (u64, &Cell<Spending>),
         request: impl FnOnce(&mut Draft) -> Result<Reply, Stop>,
     ) -> Result<Reply, ReadError> {
+        let is_rehearsal = keys.is_rehearsal();
+        let budget = match spending.get().budget(is_rehearsal) {
+            Ok(budget) => budget,
+            Err(error) => return Ok(Reply::error(error)),
+        };
         let (arena, work) = (Bump::new(), Cell::new(0));
         let mut draft = Draft {
             keys,
@@ -98,7 +109,9 @@ impl<'a> Draft<'a> {
             arena: &arena,
             meter: Meter(&work),
             held_bytes: 0,
+            budget,
             scripts: Usage::default(),
+            guesses: Guesses::after(spending.get().values_found()),
             seed,
             random: None,
             tokens: HashMap::new(),
@@ -108,7 +121,10 @@ impl<'a> Draft<'a> {
             whole_bytes: 0,
             reply_bytes: 0,
         };
-        match request(&mut draft).and_then(|reply| draft.pack_all().map(|()| reply)) {
+        let outcome = request(&mut draft).and_then(|reply| draft.pack_all().map(|()| reply));
+        spending.update(|it| it.after(is_rehearsal, draft.budget.time_used(), draft.guesses.values_found));
+        match outcome {
+            _ if draft.guesses.are_any_made() => Err(ReadError::Pending),
             Ok(reply) => {
                 draft.tokens.into_iter().try_for_each(|(token, kept)| draft.keys.keep_token(&token, kept))?;
                 draft.written.into_pairs().for_each(|(key, value)| draft.keys.put(key, value));
@@ -124,7 +140,8 @@ impl<'a> Draft<'a> {
         if let Some(value) = self.written.get(key).or_else(|| self.read.get(key)) {
             return Ok(value.clone());
         }
-        let value = self.keys.value(key).map_err(Stop::Unread)?;
+        let value = self.guesses.absent_if_cold(self.keys.value(key))?;
+        self.guesses.values_found += usize::from(value.is_some());
         let bytes = value.as_ref().map_or(0, Value::size);
         self.count_read(bytes)?;
         self.whole_bytes += bytes;
@@ -140,7 +157,7 @@ impl<'a> Draft<'a> {
         } else if let Some(metadata) = self.metadata.get(key) {
             return Ok(*metadata);
         }
-        let metadata = self.keys.metadata(key).map_err(Stop::Unread)?;
+        let metadata = self.guesses.absent_if_cold(self.keys.metadata(key))?;
         self.count_read(metadata.map_or(0, |metadata| metadata.size))?;
         self.metadata.insert(Bytes::copy_from_slice(key), metadata);
         Ok(metadata)
@@ -152,7 +169,7 @@ impl<'a> Draft<'a> {
         if parts_read == MOST_PARTS || self.written.get(key).or_else(|| self.read.get(key)).is_some() {
             return Ok(self.value(key)?.map(|value| value.part(span)));
         }
-        let part = self.keys.part(key, span).map_err(Stop::Unread)?;
+        let part = self.guesses.absent_if_cold(self.keys.part(key, span))?;
         self.count_read(part.as_ref().map_or(0, |part| part.metadata.size))?;
         if part.as_ref().is_none_or(|part| part.bytes.len() == part.metadata.size) {
             let whole = part.clone().map(|part| Value { header: part.metadata.header, bytes: part.bytes });
@@ -240,7 +257,12 @@ impl<'a> Draft<'a> {
         if self.read_bytes > MAX_READ_BYTES {
             return Err(Stop::Limit("ERR request reads too much: name at most 1 GiB of values at once"));
         }
-        Ok(())
+        self.check_time()
+    }
+
+    /// Comes between any two commands, and with each read. So work that nothing else counts has a limit too.
+    pub fn check_time(&mut self) -> Result<(), Stop> {
+        if self.budget.has_time() { Ok(()) } else { Err(Stop::Limit(TOO_LONG)) }
     }
 
     pub fn count_reply(&mut self, bytes: usize) -> Result<(), Stop> {

@@ -18,8 +18,8 @@ pub(super) fn add(keys: &mut Draft, key: &Bytes, amount: i64) -> Result<Reply, S
 }
 
 pub(super) fn add_float(keys: &mut Draft, key: &Bytes, amount: &[u8]) -> Result<Reply, Stop> {
-    keys.count_read(float::MOST_COST_BYTES)?;
     let Text { deadline, bytes } = keys.head(key, float::LONGEST_TEXT)?.unwrap_or(Text::lasting("0"));
+    keys.count_read(float::cost_bytes(&bytes) + float::cost_bytes(amount))?;
     let bytes = Bytes::from(float::sum(&bytes, amount)?);
     keys.put_string(key.clone(), Text { deadline, bytes: bytes.clone() });
     keys.reply_with(Some(bytes))

@@ -11,7 +11,7 @@ use crate::reply::Reply;
 pub(super) const LONGEST_TEXT: usize = (5 << 10) - 1;
 const DECIMALS: usize = 17;
 /// What the slowest sum counts as among a request's reads.
-pub(super) const MOST_COST_BYTES: usize = 1 << 20;
+const MOST_COST_BYTES: usize = 1 << 20;
 pub(crate) const NOT_A_FLOAT: Reply = Reply::Error(Cow::Borrowed("ERR value is not a valid float"));
 
 /// One number's share of that. Only a long one, or one with an exponent, is slow.

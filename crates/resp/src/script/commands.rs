@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use bytes::Bytes;
-use ebb_lua::{Budget, Called, Host};
+use ebb_lua::{Called, Host};
 use ebb_protocol::slots::{MAX_KEY_BYTES, MAX_VALUE_BYTES, slot_of};
 
 use super::{Script, replies};
@@ -12,7 +12,7 @@ use crate::reply::Reply;
 use crate::table::{self, Data, Kind, Query, Spec, is};
 use crate::{discovery, double};
 
-/// Only `KEYS` are read ahead. Each other key that must come from the disk costs one more run of the request.
+/// Only `KEYS` are read ahead. Each other key that must come from the disk may cost one more run of the request.
 const MOST_UNNAMED_KEYS: usize = 1000;
 /// Up to so many `KEYS` are searched one by one.
 const FEW_KEYS: usize = 16;
@@ -20,22 +20,20 @@ const FEW_KEYS: usize = 16;
 /// What the scripts of one request have used.
 #[derive(Default)]
 pub(crate) struct Usage {
-    pub budget: Budget,
-    unnamed_keys: usize,
+    unnamed_keys: HashSet<Bytes>,
 }
 
 pub(super) struct Commands<'a, 'b> {
     script: &'a Script,
     draft: &'a mut Draft<'b>,
-    /// `KEYS` and the others that it has used. It is filled only when a search of the first few has failed.
-    known_keys: HashSet<Bytes>,
+    /// `KEYS`. It is filled only when a search of the first few has failed.
+    named_keys: HashSet<Bytes>,
     /// Why the script was halted.
     pub stop: Option<Stop>,
 }
 
 impl Host for Commands<'_, '_> {
     fn call(&mut self, words: Vec<ebb_lua::Reply>, wants_resp3: bool) -> Option<Called> {
-        let read_before = self.draft.read_bytes();
         let reply = match self.run(words.into_iter().map(word).collect()) {
             Ok(reply) | Err(Stop::Error(reply)) => reply,
             Err(stop) => {
@@ -43,14 +41,14 @@ impl Host for Commands<'_, '_> {
                 return None;
             }
         };
-        let bytes = self.draft.read_bytes() - read_before + reply.value_bytes();
+        let bytes = reply.value_bytes();
         Some(Called { reply: replies::for_script(reply, wants_resp3), bytes })
     }
 }
 
 impl<'a, 'b> Commands<'a, 'b> {
     pub fn new(script: &'a Script, draft: &'a mut Draft<'b>) -> Self {
-        Self { script, draft, known_keys: HashSet::new(), stop: None }
+        Self { script, draft, named_keys: HashSet::new(), stop: None }
     }
 
     fn run(&mut self, mut words: Vec<Bytes>) -> Result<Reply, Stop> {
@@ -97,12 +95,14 @@ impl<'a, 'b> Commands<'a, 'b> {
                 return refuse("ERR key is too large: a key may have 16 KiB");
             } else if slot_of(key) != slot_of(first) {
                 return refuse("ERR Script attempted to access keys that do not hash to the same slot");
-            } else if self.known_keys.is_empty() {
-                self.known_keys.extend(self.script.keys.iter().cloned());
+            } else if self.named_keys.is_empty() {
+                self.named_keys.extend(self.script.keys.iter().cloned());
             }
-            self.draft.scripts.unnamed_keys += usize::from(self.known_keys.insert(key.clone()));
+            if !self.named_keys.contains(key) {
+                self.draft.scripts.unnamed_keys.insert(key.clone());
+            }
         }
-        if self.draft.scripts.unnamed_keys > MOST_UNNAMED_KEYS {
+        if self.draft.scripts.unnamed_keys.len() > MOST_UNNAMED_KEYS {
             let why =
                 "ERR script used too many keys, and had no effect: it may use 1,000 that KEYS doesn't name";
             return Err(Stop::Limit(why));

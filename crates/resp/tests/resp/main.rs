@@ -1,6 +1,7 @@
 //! The Redis protocol, as a client sees it.
 
 mod bad_input;
+mod budget;
 mod collections;
 mod commands;
 mod expiry;

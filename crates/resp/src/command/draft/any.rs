@@ -4,13 +4,19 @@ use bytes::Bytes;
 use ebb_protocol::expiry::Deadline;
 use ebb_protocol::value::{Header, Metadata, Part, Span, Value, ValueType};
 
-use super::{Draft, SHORT_VALUE_BYTES, Stop};
-use crate::collection::{Head, LONGEST_HEAD};
+use super::{Draft, SHORT_VALUE_BYTES, Stop, Unpacked};
+use crate::collection::{Head, LONGEST_HEAD, Word};
 
 /// A value on its way to another key.
-pub(crate) struct Sealed(Value);
+pub(crate) struct Sealed<'a>(Content<'a>);
 
-impl Draft<'_> {
+enum Content<'a> {
+    Packed(Value),
+    /// A collection that is too large for now. Only its size at the request's end counts.
+    Unpacked(Unpacked<'a>),
+}
+
+impl<'a> Draft<'a> {
     /// The key's type, or `None` if it is absent.
     pub fn presence(&mut self, key: &[u8]) -> Result<Option<ValueType>, Stop> {
         match self.unpacked(key) {
@@ -76,13 +82,19 @@ impl Draft<'_> {
         self.rewrite(key.clone(), value).map(|()| true)
     }
 
-    pub fn sealed(&mut self, key: &[u8]) -> Result<Option<Sealed>, Stop> {
+    pub fn sealed(&mut self, key: &[u8]) -> Result<Option<Sealed<'a>>, Stop> {
         self.pack(key)?;
-        Ok(self.value(&Bytes::copy_from_slice(key))?.map(Sealed))
+        Ok(match self.unpacked(key) {
+            Some(unpacked) => Some(Sealed(Content::Unpacked(unpacked.clone()))),
+            None => self.value(&Bytes::copy_from_slice(key))?.map(Content::Packed).map(Sealed),
+        })
     }
 
-    pub fn put_sealed(&mut self, key: &[u8], Sealed(value): Sealed) -> Result<(), Stop> {
-        self.rewrite(Bytes::copy_from_slice(key), value)
+    pub fn put_sealed(&mut self, key: Word<'a>, Sealed(content): Sealed<'a>) -> Result<(), Stop> {
+        match content {
+            Content::Packed(value) => self.rewrite(Bytes::copy_from_slice(key), value),
+            Content::Unpacked(unpacked) => self.put_unpacked(key, unpacked),
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use ebb_protocol::expiry::Deadline;
-use ebb_protocol::value::{Value, ValueType};
+use ebb_protocol::value::{Header, Part, Span, Value, ValueType};
 
 use super::{Draft, Stop};
 use crate::collection::{Collection, Hash, Head, List, Meter, Set, SortedSet, Word};
@@ -14,10 +14,13 @@ use crate::reply::{Reply, WRONG_TYPE};
 const MAX_HELD_BYTES: usize = 96 << 20;
 /// About what an element takes beyond its bytes.
 const ELEMENT_BYTES: usize = 48;
+/// A length is read from so much of a value. A short one is then whole, and needn't be read again for a change.
+const START_BYTES: i64 = 4 << 10;
 const HOLDS_TOO_MUCH: &str = "ERR request uses too many collections: they may take 96 MiB of memory at once";
 const TOO_LARGE: &str = "ERR collection is too large: a hash, set, sorted set or list may take 1 MiB";
 const UNREADABLE: &str = "ERR this key's value is in no layout that this release of Ebb can read";
 
+#[derive(Clone)]
 pub(super) struct Unpacked<'a> {
     collection: Collection<'a>,
     deadline: Option<Deadline>,
@@ -66,9 +69,11 @@ impl<'a> Draft<'a> {
                 Err(WRONG_TYPE.into())
             };
         }
-        match self.packed(key, wanted)? {
-            Some((head, _)) if head.has_field_deadlines => Ok(self.hash(key)?.len()),
-            packed => Ok(packed.map_or(0, |(head, _)| head.length)),
+        let start = self.part(&Bytes::copy_from_slice(key), Span { first: 0, last: START_BYTES })?;
+        let Some(Part { metadata, bytes }) = start else { return Ok(0) };
+        match head_of(metadata.header, &bytes, wanted)? {
+            head if head.has_field_deadlines => Ok(self.hash(key)?.len()),
+            head => Ok(head.length),
         }
     }
 
@@ -127,21 +132,36 @@ impl<'a> Draft<'a> {
     pub(super) fn pack_all(&mut self) -> Result<(), Stop> {
         while let Some((&key, _)) = self.collections.first_key_value() {
             self.pack(key)?;
+            if self.collections.contains_key(key) {
+                return Err(Stop::Limit(TOO_LARGE));
+            }
         }
         Ok(())
     }
 
-    /// The only way from a collection to a value, so none is ever stored empty or too large.
+    /// The only way from a collection to a value, so none is ever stored empty or too large. One that is too large stays
+    /// unpacked, since the request may yet shrink it.
     pub(super) fn pack(&mut self, key: &[u8]) -> Result<(), Stop> {
         self.unpacked(key);
-        let Some(mut unpacked) = self.collections.remove(key).filter(Unpacked::is_changed) else {
+        let Some((key, mut unpacked)) = self.collections.remove_entry(key).filter(|(_, it)| it.is_changed())
+        else {
             return Ok(());
         };
         self.meter.steps(unpacked.collection.len());
-        let value = unpacked.collection.pack(unpacked.deadline).ok_or(Stop::Limit(TOO_LARGE))?;
+        let Some(value) = unpacked.collection.pack(unpacked.deadline) else {
+            self.collections.insert(key, unpacked);
+            return self.count_work();
+        };
         self.meter.bytes(value.size());
         self.count_work()?;
         self.rewrite(Bytes::copy_from_slice(key), value)
+    }
+
+    /// It replaces a value of any type.
+    pub(super) fn put_unpacked(&mut self, key: Word<'a>, unpacked: Unpacked<'a>) -> Result<(), Stop> {
+        self.count_held(unpacked.collection.len() * ELEMENT_BYTES)?;
+        self.collections.insert(key, Unpacked { must_be_written: true, ..unpacked });
+        Ok(())
     }
 
     /// What it gives has another type only if it was unpacked before.
@@ -167,10 +187,7 @@ impl<'a> Draft<'a> {
 
     fn packed(&mut self, key: &[u8], wanted: ValueType) -> Result<Option<(Head, Value)>, Stop> {
         let Some(value) = self.value(&Bytes::copy_from_slice(key))? else { return Ok(None) };
-        if value.header.value_type != wanted {
-            return Err(WRONG_TYPE.into());
-        }
-        Ok(Some((Head::read(value.header, &mut &value.bytes[..]).ok_or(Reply::error(UNREADABLE))?, value)))
+        Ok(Some((head_of(value.header, &value.bytes, wanted)?, value)))
     }
 
     fn forget_expired_fields(&mut self, hash: &mut Hash) -> Result<(), Stop> {
@@ -193,4 +210,11 @@ impl<'a> Draft<'a> {
         self.held_bytes += bytes;
         if self.held_bytes > MAX_HELD_BYTES { Err(Stop::Limit(HOLDS_TOO_MUCH)) } else { Ok(()) }
     }
+}
+
+fn head_of(header: Header, mut start: &[u8], wanted: ValueType) -> Result<Head, Reply> {
+    if header.value_type != wanted {
+        return Err(WRONG_TYPE);
+    }
+    Head::read(header, &mut start).ok_or(Reply::error(UNREADABLE))
 }

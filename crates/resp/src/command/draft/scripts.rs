@@ -10,21 +10,22 @@ impl Draft<'_> {
         self.keys.is_rehearsal()
     }
 
+    /// Metadata takes no memory, and brings a short value into the cache.
     pub fn read_ahead(&mut self, key: &Bytes) -> Result<(), Stop> {
-        self.value(key).map(drop)
+        if self.guesses.may_read_a_value_ahead() {
+            self.value(key).map(drop)
+        } else {
+            self.metadata(key).map(drop)
+        }
+    }
+
+    /// From now on a cold key doesn't end the run at once.
+    pub fn allow_guesses(&mut self) {
+        self.guesses.are_allowed = true;
     }
 
     pub fn unique_time(&mut self) -> Result<Micros, Stop> {
         self.keys.unique_time().map_err(Stop::Unread)
-    }
-
-    pub fn read_bytes(&self) -> usize {
-        self.read_bytes
-    }
-
-    /// Those that the request didn't carry.
-    pub fn written_bytes(&self) -> usize {
-        self.rewritten_bytes
     }
 
     pub fn note_made(&mut self, bytes: usize) {

@@ -2,7 +2,7 @@
 
 #![allow(dead_code, reason = "the fuzzer uses only a part")]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::{Bytes, BytesMut};
 use ebb_protocol::ClusterId;
@@ -15,7 +15,7 @@ use ebb_protocol::store::{KeyPage, ReadError};
 use ebb_protocol::token::Token;
 use ebb_protocol::users::Users;
 use ebb_protocol::value::{Metadata, Part, Span, Value};
-use ebb_resp::{Request, Server, Session, Step, Topology};
+use ebb_resp::{Request, Server, Session, Spending, Step, Topology};
 
 const SHARDS: usize = 4;
 
@@ -35,6 +35,12 @@ pub struct Connection {
     pub features: Features,
     pub seed: u64,
     pub is_full: bool,
+    /// Requests have a member's limits on processor time.
+    pub is_timed: bool,
+    /// A run that asks for one of these keys must wait for the disk, which then brings it into the cache.
+    pub cold: BTreeSet<Bytes>,
+    /// Of the last request.
+    pub runs: usize,
 }
 
 struct Member(Features);
@@ -47,6 +53,8 @@ struct Shard<'a> {
     written: &'a mut Vec<Bytes>,
     now: Now,
     tokens: &'a mut BTreeMap<Token, Bytes>,
+    cold: &'a mut BTreeSet<Bytes>,
+    awaited: Vec<Bytes>,
 }
 
 impl Connection {
@@ -93,7 +101,10 @@ impl Connection {
 
     fn run(&mut self, mut request: Request) -> Bytes {
         request.seed(self.seed);
-        let Self { keys, tokens, written, now, .. } = self;
+        if !self.is_timed {
+            request.spending().set(Spending::untimed());
+        }
+        let Self { keys, tokens, written, now, cold, runs, .. } = self;
         let mut shard = Shard {
             slot: request.slot(),
             writable: request.may_write(),
@@ -102,11 +113,12 @@ impl Connection {
             written,
             now: *now,
             bytes_given: 0,
+            cold,
+            awaited: Vec::new(),
         };
         let mut reply = BytesMut::new();
         let is_refused = self.is_full && request.may_add_data() && request.needs_room(&mut shard).unwrap();
-        let outcome =
-            if is_refused { Outcome::NoRoom } else { Outcome::Done(request.run(&mut shard).unwrap()) };
+        let outcome = if is_refused { Outcome::NoRoom } else { Outcome::Done(shard.run(&request, runs)) };
         ebb_resp::encode(&outcome, request.protocol(), &mut reply);
         self.bytes_given = shard.bytes_given;
         reply.freeze()
@@ -155,24 +167,41 @@ impl Server for Member {
 }
 
 impl Shard<'_> {
-    fn live(&self, key: &[u8]) -> Option<&Value> {
+    fn run(&mut self, request: &Request, runs: &mut usize) -> ebb_resp::Reply {
+        *runs = 1;
+        loop {
+            let written = self.written.len();
+            match request.run(self) {
+                Ok(reply) => return reply,
+                Err(error) => assert!(error == ReadError::Pending && self.written.len() == written),
+            }
+            self.awaited.drain(..).for_each(|key| _ = self.cold.remove(&key));
+            *runs += 1;
+        }
+    }
+
+    fn live(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError> {
         assert!(slot_of(key) == self.slot);
-        self.keys.get(key).filter(|value| !value.has_expired(self.now.millis))
+        if let Some(cold) = self.cold.get(key) {
+            self.awaited.push(cold.clone());
+            return Err(ReadError::Pending);
+        }
+        Ok(self.keys.get(key).filter(|value| !value.has_expired(self.now.millis)).cloned())
     }
 }
 
 /// Also holds each request to what it declared: its slot, and whether it writes.
 impl Keys for Shard<'_> {
     fn value(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError> {
-        Ok(self.live(key).cloned().inspect(|value| self.bytes_given += value.size()))
+        Ok(self.live(key)?.inspect(|value| self.bytes_given += value.size()))
     }
 
     fn metadata(&mut self, key: &[u8]) -> Result<Option<Metadata>, ReadError> {
-        Ok(self.live(key).map(Value::metadata))
+        Ok(self.live(key)?.as_ref().map(Value::metadata))
     }
 
     fn part(&mut self, key: &[u8], span: Span) -> Result<Option<Part>, ReadError> {
-        Ok(self.live(key).map(|value| value.part(span)).inspect(|part| self.bytes_given += part.bytes.len()))
+        Ok(self.live(key)?.map(|value| value.part(span)).inspect(|part| self.bytes_given += part.bytes.len()))
     }
 
     fn put(&mut self, key: Bytes, value: Option<Value>) {

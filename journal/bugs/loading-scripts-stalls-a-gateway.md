@@ -1,0 +1,24 @@
+# Loading scripts stalled a gateway
+
+**Found by** a model's independent test of the limits.
+
+**How it showed.** Sixty connections each loaded a script whose 3,700 strings Lua hashes alike. The gateway's other clients
+waited for 7 s.
+
+**Cause.** `SCRIPT LOAD` compiles on the gateway's event loop, to report mistakes. Each script had 300 ms, and their sum had no
+limit.
+
+**Fix.** Each script has an allowance of 2 ms, and 20 ns for each byte. What takes longer comes from a reserve of 300 ms for
+each thread, which comes back ten times slower. So one slow script still loads, a crowd of them is refused, and ordinary ones
+load meanwhile. The longest wait fell to 0.6 s, in a debug build at a load average of over 100.
+
+| Other option | Why not |
+|---|---|
+| Compile on another thread | The reply's place in a `MULTI`, the `EVALSHA` behind it in a pipeline, and a succession would all have to wait for that thread |
+| End the loop's turn after 300 ms | The other clients are in the same line as the loaders |
+| Skip the check when time is short | A script with a mistake would get a hash |
+
+**Cost.** A system call for each 256 bytes of a new script. A slow script may be refused for 3 s after another.
+
+**Test.** `loading_scripts_stalls_a_gateway`, and
+`a_crowd_of_endless_work_shares_one_reserve_and_each_has_its_allowance`.
