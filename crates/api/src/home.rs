@@ -27,6 +27,7 @@ use crate::{Error, ErrorKind, Result};
 ///     address             where the API listens, kept across restarts
 ///     advertise           the IP address that other machines use for this one
 ///     store.redb          every object and the ledger, while there is one controller
+///     store.headers       spare copies of its first block
 ///     raft/log            the same, once there are several
 ///     marks               a link to a folder in memory, by which a controller tells an old copy of that log
 ///     progress            the bytes that each cluster had copied when it last answered

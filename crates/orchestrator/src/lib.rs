@@ -30,6 +30,7 @@ mod service;
 mod state_events;
 mod store;
 mod store_file;
+mod store_header;
 mod traffic;
 mod upgrades;
 mod watchdog;

@@ -16,6 +16,8 @@ use std::{
 use redb::{BackendError, StorageBackend, backends::FileBackend};
 use rustix::fs::OFlags;
 
+use crate::store_header::SpareHeaders;
+
 const PAGE: usize = 4096;
 /// A direct write waits for the device, so several threads share a transaction's.
 const MOST_WRITERS: usize = 16;
@@ -29,6 +31,7 @@ pub struct StoreFile {
     /// `None` where the file system has no direct I/O.
     direct: Option<File>,
     unwritten: Mutex<Pages>,
+    spare_headers: Mutex<SpareHeaders>,
 }
 
 impl StoreFile {
@@ -40,6 +43,7 @@ impl StoreFile {
             cached: FileBackend::new(file),
             direct: File::options().write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path).ok(),
             unwritten: Mutex::default(),
+            spare_headers: SpareHeaders::open(path)?.into(),
         })
     }
 
@@ -105,7 +109,14 @@ impl StorageBackend for StoreFile {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
-        self.current()?.sync_data()
+        let file = self.current()?;
+        let save = || self.spare_headers.lock().expect("a panic ends the process").save();
+        // Side by side, so that a commit waits for the device only once.
+        std::thread::scope(|scope| {
+            let saving = std::thread::Builder::new().spawn_scoped(scope, save);
+            file.sync_data()?;
+            Ok(saving.map_or_else(|_| save(), |thread| thread.join().expect("a panic ends the process"))?)
+        })
     }
 
     fn close(&self) -> Result<(), BackendError> {
@@ -115,7 +126,12 @@ impl StorageBackend for StoreFile {
     fn try_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> Result<bool, BackendError> {
         match (start, end) {
             (Bound::Unbounded | Bound::Included(0), Bound::Unbounded) => {
-                self.cached.try_lock_range(start, end)
+                let is_locked = self.cached.try_lock_range(start, end)?;
+                // The store may have been replaced since the spares were written.
+                if is_locked {
+                    self.spare_headers.lock().expect("a panic ends the process").save()?;
+                }
+                Ok(is_locked)
             }
             _ => Err(BackendError::Unsupported),
         }
@@ -135,7 +151,8 @@ mod tests {
     #[test]
     fn overlapping_writes_of_any_alignment_take_effect_in_order() {
         for has_direct_io in [true, false] {
-            let scratch = tempfile::NamedTempFile::new().unwrap();
+            let folder = tempfile::tempdir().unwrap();
+            let scratch = tempfile::NamedTempFile::new_in(&folder).unwrap();
             let mut file = StoreFile::open(scratch.path()).unwrap();
             file.direct.take_if(|_| !has_direct_io);
             let (mut random, mut model) = (StdRng::seed_from_u64(1), vec![0; 256 * PAGE]);
@@ -158,7 +175,8 @@ mod tests {
 
     #[test]
     fn a_store_that_is_open_cannot_be_opened_again() {
-        let scratch = tempfile::NamedTempFile::new().unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let scratch = tempfile::NamedTempFile::new_in(&folder).unwrap();
         let open = || redb::Database::builder().create_with_backend(StoreFile::open(scratch.path()).unwrap());
         let first = open().unwrap();
         assert!(open().is_err());
