@@ -366,6 +366,8 @@ fn orders(
     if policy != seen.policy || seen.fence < lease {
         changes.push(Change::SetPolicy(policy));
     }
+    // A cancelled choice must be gone before a forgotten machine leaves it to decide.
+    changes.extend(crate::comparisons::ruling(world, seen));
     changes.extend(forgets::change(world, seen));
     changes.extend(request_note(world.snapshot, seen));
     let differs =
@@ -388,7 +390,6 @@ fn orders(
     }
     changes.extend(crate::shards::next_split(world, seen));
     changes.extend(crate::comparisons::due(world, seen));
-    changes.extend(crate::comparisons::ruling(world, seen));
     let strays = |keep: fn(&MemberView) -> bool| -> BTreeSet<MemberId> {
         world.strays.iter().filter(|stray| keep(stray)).map(|stray| stray.spec.id).collect()
     };
