@@ -20,7 +20,9 @@ enum Age {
     /// An upgrade led to 0.5.0. With its program in the home, a finalized one could also be upgraded live.
     Upgraded,
     /// Release 0.5.0 founded it, so it needs no conversion.
-    Current,
+    Format2,
+    /// It needs no finalize either.
+    Format3,
 }
 
 macro_rules! homes {
@@ -54,7 +56,8 @@ homes! {
     rolled_back_to_0_4_0: "7852ecfe-rolled-back", Unsigned;
     unfinalized_0_5_0: "7852ecfe-unfinalized", Upgraded;
     finalized_0_5_0: "7852ecfe-finalized", Upgraded;
-    founded_by_0_5_0: "7852ecfe", Current;
+    founded_by_0_5_0: "7852ecfe", Format2;
+    founded_by_0_6_0: "724bd113", Format3;
 }
 
 /// Its archive has no old store.
@@ -76,7 +79,7 @@ mod first_release {
 fn open_and_finish(archive: &str, age: Age, members: usize) {
     let (ebb, is_protected) = (Fixture::unpack(archive), age > Age::Before040);
     assert_eq!(tables_without_parity(&ebb).is_empty(), age > Age::Before040);
-    ebb.ok(if age == Age::Current { "up" } else { "up --convert" });
+    ebb.ok(if age >= Age::Format2 { "up" } else { "up --convert" });
     ebb.check_is_whole(is_protected);
     assert_eq!(items(&ebb.status("db")["members"]).len(), members);
     ebb.check_logs();
@@ -84,8 +87,8 @@ fn open_and_finish(archive: &str, age: Age, members: usize) {
 
     let warns =
         || ["status", "status db", "status -o json"].map(|line| ebb.ok(line).contains("is not finalized"));
-    assert_eq!(warns(), [age == Age::Current; 3]);
-    if age == Age::Current {
+    assert_eq!(warns(), [age == Age::Format2; 3]);
+    if age == Age::Format2 {
         let create = "token create app --role gateway --cluster db --user default";
         for line in [create, "gateway db --listen 127.0.0.1:0"] {
             assert!(ebb.fails(3, line).contains("`ebb upgrade --finalize` first"), "{line}");
@@ -114,7 +117,7 @@ fn open_with(harm: fn(&Fixture), archive: &str, age: Age) {
     let (ebb, is_protected) = (Fixture::unpack(archive), age > Age::Before040);
     harm(&ebb);
     match age {
-        Age::Current => ebb.ok("up"),
+        Age::Format2 | Age::Format3 => ebb.ok("up"),
         Age::Upgraded => ebb.ok("up --convert"),
         Age::Before040 | Age::Unsigned => {
             let (list, confirm) = ebb.listed_by("up --convert");
