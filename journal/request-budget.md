@@ -55,7 +55,27 @@ These are single runs of a debug build, at a load average of about 100 on 32 cor
 
 So some requests of around 100,000 keys that used to pass are now refused, and where that begins depends on the machine.
 
+Ordinary requests cost the same, within the noise. These are the three members' microseconds of processor time for each
+request of a pipeline, in three runs of each debug build side by side.
+
+| Request | Before | Now |
+|---|---|---|
+| `GET` | 2.8 to 4.5 | 3.9 to 4.9 |
+| `SET` | 12.1 to 13.2 | 11.3 to 13.4 |
+| `SET` of 100 KB | 1,440 to 1,630 | 1,470 to 1,650 |
+| `INCR` | 11.7 to 14.8 | 12.8 to 14.2 |
+| `HSET` | 18.6 to 19.8 | 16.0 to 20.2 |
+| A script with one `GET` | 34 to 41 | 29 to 37 |
+
+`GET` was higher in each pair, though it has no draft and reads no clock. Only its request has grown, by the spending.
+
 ## What is left
 
 The budget covers a request's run, and not decoding it or logging its writes. That is why the largest `MSET` holds a member as
 long as before.
+
+A run ends only at its next check. A union of four sets of 100,000 took 0.47 s of processor time, and four comparisons of 16 MB
+of zeros between two of Lua's hooks took 0.54 s, both in that build and on that machine.
+
+What a request reads from the disk is limited only once it has been read. A transaction on 60 cold values of 7 MB got its error
+after 1.8 s, but took a member to 495 MiB meanwhile.

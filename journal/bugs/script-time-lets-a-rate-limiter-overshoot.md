@@ -21,5 +21,5 @@ script stores nothing under its time, so it logs none.
 
 **Cost.** One small row for each millisecond in which such scripts write. `TIME` is up to 10 ms ahead just after a hand-over.
 
-**Test.** `script_time_lets_a_rate_limiter_overshoot`, and
+**Test.** `script_time_lets_a_rate_limiter_overshoot`, `script_time_rises_through_faults`, and
 `each_write_has_a_later_time_than_the_last_even_if_another_primary_ran_that`.

@@ -311,7 +311,23 @@ fn a_halt_ends_a_concatenation_between_its_metamethods() {
     let fill = "local big, t = ('a'):rep(8e6), {} for i = 1, 4e5 do t[i] = '' end";
     let operands = format!("{}{}''", "big .. ".repeat(5), "t .. ".repeat(180));
     assert_eq!(
-        run(&format!("{fill} setmetatable(t, {{__concat = table.concat}}) return {operands}")),
+        run(&format!("{fill} setmetatable(t, {{__concat = table.maxn}}) return {operands}")),
         Err(Halt::Time)
     );
+}
+
+#[test]
+fn concat_is_luas_but_can_be_halted() {
+    assert_eq!(
+        run("return table.concat({1.5, 'b', 1e15, 'd'}, 0, 1, 3) .. table.concat({}, 'x')"),
+        text("1.50b01e+15")
+    );
+    assert!(
+        error("return table.concat({'a', {}})")
+            .contains("1: invalid value (table) at index 2 in table for 'concat'")
+    );
+    // If the call came to its end, it would run out of memory there.
+    let fill = "local big, t = ('a'):rep(4e6), {} for i = 1, 4e5 do t[i] = 1.2345678901e-300 end";
+    let source = format!("{fill} for i = 1, 9 do t[#t + 1] = big end table.concat(t)");
+    assert_eq!(run(&source), Err(Halt::Time));
 }

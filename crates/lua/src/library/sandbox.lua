@@ -30,7 +30,7 @@ end
 
 local globals = pick(_G, "_VERSION assert error getmetatable ipairs next rawequal select tonumber type", {})
 local safe_string = pick(string, "byte char format len lower reverse sub upper", pick(strings, "find match rep", {}))
-local safe_table = pick(table, "concat getn maxn", pick(tables, "insert remove", {}))
+local safe_table = pick(table, "getn maxn", pick(tables, "concat insert remove", {}))
 local safe_math = pick(math, [[abs acos asin atan atan2 ceil cos cosh deg exp floor fmod frexp huge ldexp log log10 max
   min mod modf pi pow rad sin sinh sqrt tan tanh]], native.math)
 

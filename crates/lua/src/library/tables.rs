@@ -5,7 +5,7 @@
 use mlua::{Function, Lua, Result, Table, Value};
 
 use crate::Halt;
-use crate::call::{Call, Library};
+use crate::call::{Call, Library, type_name};
 
 /// The name in Lua's registry of the table that has each read-only view as a key.
 pub(crate) const VIEWS: &str = "views";
@@ -30,6 +30,7 @@ pub(super) fn fill(library: &Library, lua: &Lua) -> Result<()> {
         call.state.charge(if place > 0 { (length - i64::from(place)).max(0) as usize } else { 0 })?;
         remove.call::<mlua::MultiValue>((list, place))
     })?;
+    library.define("concat", concat)?;
     // These two only check the arguments, for `sandbox.lua`.
     library.define("sort", |call| match (changeable(call)?, call.get(2)) {
         (_, Value::Nil | Value::Function(_)) => Ok(()),
@@ -44,6 +45,29 @@ pub(super) fn fill(library: &Library, lua: &Lua) -> Result<()> {
             count => call.state.charge(count.max(0) as usize / 4).map(|()| (first, last)),
         }
     })
+}
+
+/// Lua's own can't be stopped, and takes half a second to print a long list of numbers.
+fn concat(call: &Call) -> Result<Value> {
+    let separator = (!call.get(2).is_nil()).then(|| call.string(2)).transpose()?.map(|it| it.as_bytes());
+    let list = call.table(1)?;
+    let first = call.optional_integer(3)?.unwrap_or(1) as i32;
+    let last = call.optional_integer(4)?.unwrap_or(list.raw_len() as i64) as i32;
+    let mut out = Vec::new();
+    for place in first..=last {
+        let element: Value = list.raw_get(place)?;
+        // A string takes no step of its own, since putting it there has taken some.
+        call.state.charge(usize::from(!element.is_string()))?;
+        let kind = type_name(&element);
+        let invalid =
+            || call.error(format_args!("invalid value ({kind}) at index {place} in table for 'concat'"));
+        let text = call.lua.coerce_string(element)?.ok_or_else(invalid)?.as_bytes();
+        let gap = separator.as_deref().filter(|_| place < last).unwrap_or_default();
+        call.state.check_size(out.len() + text.len() + gap.len())?;
+        out.extend_from_slice(&text);
+        out.extend_from_slice(gap);
+    }
+    call.make_string(&out)
 }
 
 /// The first argument, and its length. A view is always empty, and has a metatable.
