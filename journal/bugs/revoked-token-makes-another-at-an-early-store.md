@@ -12,7 +12,7 @@
 
 **Rejected.** Counting a store as new only in the run that made it. A control machine that reboots before its first host would then never take one.
 
-**Left.** A snapshot of every control machine's whole disk from before the first host has no note. It equals a new installation byte for byte, until an old host arrives.
+**Left.** A snapshot of every control machine's whole disk from before the first host has no note. It equals a new installation byte for byte, until an old host arrives, unless it is [started as a copy](revoked-token-makes-another-at-an-early-copy.md).
 
 **Cost.** None.
 

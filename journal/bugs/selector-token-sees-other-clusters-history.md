@@ -8,7 +8,7 @@
 
 **Fix.** Such a token sees only rows dated since the cluster's creation. A denial no longer names clusters that the caller didn't.
 
-**Left.** Rows have no id of their cluster, so a clock that steps back between the two clusters shows as much of the first as the step covers.
+A clock that stepped back [undid that](set-back-clock-shows-a-namesakes-history.md).
 
 **Cost.** None.
 

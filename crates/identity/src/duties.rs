@@ -16,8 +16,9 @@ use crate::{Issuer, lock};
 
 const ROUND: Duration = Duration::from_secs(1);
 const SAVED_WITHIN: Duration = Duration::from_secs(10);
+const ENDS_WITHIN: Duration = Duration::from_secs(5);
 /// A new leader takes 10 s to be sure that it knows every local gateway.
-const ENDS_WITHIN: Duration = Duration::from_secs(12);
+const LOCAL_GATEWAYS_WITHIN: Duration = Duration::from_secs(12);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 /// What the issuer needs of a controller that leads.
@@ -219,7 +220,9 @@ impl Issuer {
             "the request has taken effect, but is not saved: most controllers have yet to copy the new key".into()
         });
         // With every machine up it ends in a moment, and a person then has only one key bundle to copy.
-        let deadline = Instant::now() + ENDS_WITHIN;
+        let awaits_local_gateways = self.local_laggards(leader).is_some_and(|it| !it.is_empty());
+        let deadline =
+            Instant::now() + if awaits_local_gateways { LOCAL_GATEWAYS_WITHIN } else { ENDS_WITHIN };
         let is_nobody_away = || leader.objects().hosts.values().all(|it| it.ready || it.forgotten);
         while unsaved.is_none()
             && self.shared().authority.is_rotating()

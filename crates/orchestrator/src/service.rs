@@ -91,7 +91,9 @@ impl Service {
     }
 
     pub async fn request(&self, request: Request) -> Result<Reply> {
-        if matches!(request, Request::Join(_) | Request::Operate(_)) {
+        let may_pass_for_new =
+            matches!(request, Request::CheckRecords) && self.feed.read().objects.hosts.is_empty();
+        if may_pass_for_new || matches!(request, Request::Join(_) | Request::Operate(_)) {
             let _ = self.are_copies_counted.subscribe().wait_for(|it| *it).await;
         }
         let users =

@@ -12,6 +12,9 @@ pub struct AuditRow {
     pub who: String,
     pub action: String,
     pub cluster: Option<String>,
+    /// Tells that cluster from its namesakes, and is 0 if none had the name. Callers never get it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_id: Option<ebb_protocol::ClusterId>,
     pub outcome: AuditOutcome,
     /// What else the call named, and why it didn't succeed.
     pub detail: String,

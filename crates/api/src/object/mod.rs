@@ -95,6 +95,9 @@ pub struct Event {
     pub sequence: u64,
     pub at: Timestamp,
     pub cluster: Option<String>,
+    /// Tells that cluster from its namesakes, and is 0 if none had the name. Callers never get it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_id: Option<ebb_protocol::ClusterId>,
     pub warning: bool,
     /// One word in CamelCase, such as `RolledBack`.
     pub reason: String,

@@ -70,7 +70,15 @@ impl Transaction<'_> {
         }
         for (index, cluster) in (0..).zip(clusters) {
             let (action, detail) = (need.action.clone(), cut(&need.detail, LONGEST_DETAIL));
-            let row = AuditRow { at: self.now.wall, who: who.into(), action, cluster, outcome, detail };
+            let row = AuditRow {
+                at: self.now.wall,
+                who: who.into(),
+                action,
+                cluster,
+                cluster_id: None,
+                outcome,
+                detail,
+            };
             let stored = self.core.audit_counts.get(&series(&row)).copied().unwrap_or(0);
             let number = if outcome == AuditOutcome::Ok { stored } else { stored + index };
             self.save(Entry::Audit(AuditEntry { row, version: self.version(), number }));

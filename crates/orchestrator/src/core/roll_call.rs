@@ -116,9 +116,11 @@ impl Transaction<'_> {
             .map_or(Ok(()), |why| Err(Error::conflict(why)))
     }
 
-    /// Before a token is believed. A new installation has nobody to ask.
+    /// Before a token is believed. A new installation has nobody to ask, but a copy may only look like one.
     pub(super) fn check_no_revocation_is_missed(&self) -> Result<()> {
-        let is_new = self.objects().hosts.is_empty() && !self.core.replaces_lost_store;
+        let is_new = self.objects().hosts.is_empty()
+            && !self.core.replaces_lost_store
+            && self.objects().lease.copy.is_none();
         if is_new { Ok(()) } else { self.check_no_request_is_missed() }
     }
 

@@ -76,11 +76,22 @@ impl<'a> Transaction<'a> {
             self.core.tickets.values_mut().for_each(|ticket| ticket.note_failure(cluster, member));
         }
         let mut entries = std::mem::take(&mut self.entries);
+        entries.iter_mut().for_each(|entry| self.name_its_cluster(entry));
         if !entries.is_empty() {
             entries.push(Entry::Version(self.version()));
         }
         entries.iter().for_each(|entry| self.core.absorb(entry));
         entries
+    }
+
+    /// Due at the end, since a row may be written before the cluster that it tells of.
+    fn name_its_cluster(&self, entry: &mut Entry) {
+        let (name, id) = match entry {
+            Entry::Event(it) => (&it.cluster, &mut it.cluster_id),
+            Entry::Audit(it) => (&it.row.cluster, &mut it.row.cluster_id),
+            _ => return,
+        };
+        *id = name.as_ref().map(|name| self.objects().clusters.get(name).map(|it| it.id).unwrap_or_default());
     }
 
     /// The hosts for which something may follow from this transaction.
@@ -224,6 +235,7 @@ impl<'a> Transaction<'a> {
             sequence: self.core.last_event + self.events,
             at: self.now.wall,
             cluster: cluster.map(Into::into),
+            cluster_id: None,
             warning,
             reason: reason.into(),
             message,

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use ebb_api::{AuditRow, Cluster, Event};
 use ebb_api::{Caller, Grant};
+use ebb_protocol::ClusterId;
 use jiff::Timestamp;
 use tokio::sync::Semaphore;
 
@@ -37,19 +39,26 @@ impl App {
         rows
     }
 
-    /// The same for dated rows, which may be those of an earlier cluster with the same name.
-    pub(super) fn history<T>(
-        &self,
-        mut rows: Vec<T>,
-        of: impl Fn(&T) -> (&Option<String>, Timestamp),
-    ) -> Vec<T> {
-        if self.grant.selector.is_some() {
-            let clusters = &self.service.feed.read().objects.clusters;
-            let created =
-                |name: &Option<String>| Some(clusters.get(name.as_ref()?)?.metadata.creation_timestamp);
-            rows.retain(|row| created(of(row).0).is_some_and(|created| created <= of(row).1));
-        }
-        self.covered(rows, |row| Vec::from_iter(of(row).0.as_deref()))
+    /// The same for a dated row, which may be that of an earlier cluster with the same name.
+    fn may_see(&self, name: &Option<String>, id: Option<ClusterId>, at: Timestamp) -> bool {
+        let objects = &self.service.feed.read().objects;
+        // Earlier releases noted no id.
+        let is_its_own = |it: &Cluster| id.map_or(it.metadata.creation_timestamp <= at, |id| id == it.id);
+        let cluster = name.as_ref().and_then(|name| objects.clusters.get(name));
+        self.grant.selector.is_none()
+            || cluster.is_some_and(|it| is_its_own(it) && policy::covers(&self.grant, it.name(), objects))
+    }
+
+    pub(super) fn events(&self, cluster: Option<&str>, after: u64) -> ebb_api::Result<Vec<Event>> {
+        let mut events = self.service.events(cluster, after)?;
+        events.retain_mut(|it| self.may_see(&it.cluster, it.cluster_id.take(), it.at));
+        Ok(events)
+    }
+
+    pub(super) fn audit(&self, since: Option<std::time::Duration>) -> Vec<AuditRow> {
+        let mut rows = self.service.audit_rows(since);
+        rows.retain_mut(|it| self.may_see(&it.cluster, it.cluster_id.take(), it.at));
+        rows
     }
 
     pub(super) async fn fleet(&self) -> Vec<ebb_api::Status> {

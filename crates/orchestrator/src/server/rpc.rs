@@ -132,7 +132,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         Query::Users { cluster } => json(service.users(&cluster).await?),
         Query::Viewers => json(app.access().viewers()?),
         Query::Tokens => json(app.access().tokens()),
-        Query::Audit { since } => json(app.history(service.audit_rows(since), |it| (&it.cluster, it.at))),
+        Query::Audit { since } => json(app.audit(since)),
         Query::Upgrade => json(service.advance_upgrade(app.controller.rows()).await?),
         Query::CheckVersion(version) => json(crate::core::check_host_version(
             &view().objects,
@@ -177,10 +177,7 @@ async fn answer(app: &App, query: Query) -> Result<Response> {
         }
         Query::Plan(clusters) => json(app.covered(service.plan(&clusters).await?, |it| vec![&it.name])),
         Query::Shards { cluster } => json(service.shards(&cluster).await?),
-        Query::Events { cluster, after } => {
-            let events = service.events(cluster.as_deref(), after)?;
-            json(app.history(events, |it| (&it.cluster, it.at)))
-        }
+        Query::Events { cluster, after } => json(app.events(cluster.as_deref(), after)?),
         Query::Endpoint { cluster } => {
             json(service.endpoint(&cluster, &app.controller.settings.root_key).await?)
         }

@@ -94,7 +94,8 @@ async fn fleet(Extension(app): Extension<App>) -> Response {
     .into_response()
 }
 
-async fn cluster(Extension(App { service, .. }): Extension<App>, Path(name): Path<String>) -> Response {
+async fn cluster(Extension(app): Extension<App>, Path(name): Path<String>) -> Response {
+    let service = &app.service;
     let status = match service.prompt_status(&name).await {
         Ok(status) => status,
         Err(error) => return failure(error),
@@ -102,8 +103,7 @@ async fn cluster(Extension(App { service, .. }): Extension<App>, Path(name): Pat
     if status.database_up {
         service.history.note_bytes_left(&name, status.drain.bytes_left);
     }
-    let (events, diagnosis) =
-        (service.events(Some(&name), 0).unwrap_or_default(), service.last_diagnosis(&name));
+    let (events, diagnosis) = (app.events(Some(&name), 0).unwrap_or_default(), service.last_diagnosis(&name));
     Json(json!({
         "status": status,
         "findings": diagnosis.as_ref().map(|it| &it.findings),

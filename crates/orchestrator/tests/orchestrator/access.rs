@@ -293,3 +293,23 @@ fn a_wrong_clock_at_a_start_neither_ends_nor_lengthens_a_credential() {
         }
     }
 }
+
+#[test]
+fn a_copy_from_before_the_first_host_believes_no_token_until_hosts_have_joined() {
+    let mut story = Story::empty();
+    story.send(Request::BeginCopy(Copied::Files)).unwrap();
+    story.restart();
+    assert_fails(story.send(Request::CheckRecords), ErrorKind::Conflict, "have yet to rejoin");
+    story.rejoin();
+    story.send(Request::CheckRecords).unwrap();
+}
+
+#[test]
+fn each_row_of_the_audit_tells_its_cluster_from_a_namesake() {
+    let mut story = Story::with_cluster();
+    let first = story.cluster().id;
+    story.command(Command::DeleteCluster { cluster: "db".into(), destroy_data: Some("db".into()) }).unwrap();
+    story.apply("db", ClusterSpec::new(5)).unwrap();
+    let ids = Vec::from_iter(audit(&story).iter().map(|row| row.cluster_id));
+    assert_eq!(ids, [first, story.cluster().id, Default::default()].map(Some));
+}
