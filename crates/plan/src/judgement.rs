@@ -98,6 +98,9 @@ fn waits(world: &World, plan: &Membership, hindsight: Hindsight) -> Vec<Wait> {
         waits.extend(crate::gateways::unsealed(world));
     }
     if waits.is_empty() {
+        waits.extend(
+            (world.cluster.requests.paused && world.is_filling_newcomers()).then(|| blockers::pause(world)),
+        );
         waits.extend(open_operation(world));
     }
     if !waits.is_empty() {
