@@ -40,3 +40,14 @@ My first design stored the end, and pushed it later whenever running time had mo
 
 `sim run --limits` has two people draw shrinks, retirements, labels, replacements, rebalances, undos, rollouts and cancels, with random holds and windows. Between them come crashes, jumps of the clock, lost stores with a late host,
 deaths and maintenances. Its checks use only the replies and true time. No held member may be verified or retired, none may be drained outside its window, and with no limit lifted the change must end.
+
+| Rule | Seeds that break a promise |
+|---|---|
+| The planner and orchestrator of 0.6.0 | 230 of 500: 179 by a hold, and 51 by a window |
+| Without `LeaversKeepTheirLimits` | 43 of 150 |
+| Without `StraysAreHeld` | 8 of 150 |
+| Without `HoldsNeedRunningTime` | 4 of 150 |
+| Without `WindowsTakeTurns` | 3 of 150 |
+
+The first version of the rule passed 500 seeds, and then failed about one in 250. It put off only leavers that weren't excluded yet. But a later request can give an excluded leaver a window that shares no hour with
+another's, and one of the two was then drained in the other's window. Such a leaver's exclusion is now lifted until its turn.

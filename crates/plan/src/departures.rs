@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_api::{Cluster, Departure, DepartureCause, Limits, PastChange, Preview, Snapshot};
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::{Observation, Standing};
+use ebb_protocol::guard::Guard;
 use jiff::Timestamp;
 
 use crate::draft::OPERATOR;
@@ -95,8 +96,11 @@ pub fn record_departures(
     let (mut has_earlier_leavers, mut has_kept_any) = (false, false);
     for (member, departure) in leavers.iter_mut().filter(|(_, it)| it.cause.is_planned()) {
         let asked = given.or(&departure.limits).binding();
-        departure.limits =
-            if intent == Intent::Limit { asked.clone() } else { departure.limits.tightened(&given) };
+        departure.limits = if intent == Intent::Limit || !Guard::LeaversKeepTheirLimits.holds() {
+            asked.clone()
+        } else {
+            departure.limits.tightened(&given)
+        };
         has_earlier_leavers |= goes_on(member);
         has_kept_any |= goes_on(member) && departure.limits != asked;
     }

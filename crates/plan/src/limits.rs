@@ -9,6 +9,7 @@ use std::time::Duration;
 use ebb_api::words::{list, time};
 use ebb_api::{DepartureCause, HoldCount, Limits, Period, Snapshot, Stage, Throttle, ThrottleStage, Window};
 use ebb_protocol::admin::{Hindrance, MemberView, Observation, Standing};
+use ebb_protocol::guard::Guard;
 use ebb_protocol::{COPIES, MemberId};
 use jiff::Timestamp;
 
@@ -80,7 +81,10 @@ impl CopyLimits {
                 continue;
             };
             has_planned_drains = true;
-            if !all.add(&limits, world.now) && view.is_some_and(|it| it.standing == Standing::Active) {
+            if !all.add(&limits, world.now)
+                && Guard::WindowsTakeTurns.holds()
+                && world.snapshot.stage(id).is_some_and(|it| it < Stage::Drained)
+            {
                 all.deferred.insert(id);
             }
         }
@@ -115,7 +119,7 @@ pub fn on_copies(world: &World) -> Limits {
     CopyLimits::new(world).limits
 }
 
-/// Marked leavers that aren't excluded yet, since they would be drained in another leaver's window and outside their own.
+/// Marked leavers that may not be excluded yet, since they would be drained in another leaver's window and outside their own.
 pub fn deferred_leavers(world: &World) -> BTreeSet<MemberId> {
     CopyLimits::new(world).deferred
 }

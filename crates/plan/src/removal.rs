@@ -57,6 +57,15 @@ pub fn next(stage: Stage, seen: Seen, wanted_back: bool) -> Next {
 }
 
 impl Next {
+    /// A leaver that waits for its own window stays marked, but isn't excluded, since that would drain it.
+    pub fn deferred(self, seen: Seen) -> Next {
+        match (seen, self) {
+            (Seen::Active, Next::Exclude) => Next::Wait,
+            (Seen::Draining, _) => Next::Include,
+            _ => self,
+        }
+    }
+
     /// A pause holds whatever takes a member further out, and nothing that brings one back.
     pub fn unless_paused(self, paused: bool) -> Next {
         let returning = matches!(self, Next::Include | Next::Record(Stage::Cancelled));

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use ebb_api::{Founding, Operation, OperatorState, ProofSummary, Snapshot, Stage, Volume, Write};
 use ebb_protocol::admin::{Change, Hindrance, MemberSpec, MemberView, Observation, Policy, Proof, Standing};
+use ebb_protocol::guard::Guard;
 use ebb_protocol::{COPIES, MemberId};
 use jiff::Timestamp;
 
@@ -135,14 +136,14 @@ fn resume_creation(world: &World, mut draft: Draft) -> Step {
 fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> Step {
     let plan = Membership::plan(world);
     let paused = world.cluster.requests.paused;
-    let mut held = &renewal::kept_leavers(world) | &crate::disks::held_leavers(world, &plan);
-    held.extend(limits::deferred_leavers(world));
-    let needed = crate::recall::needed_leavers(world);
+    let held = &renewal::kept_leavers(world) | &crate::disks::held_leavers(world, &plan);
+    let (needed, deferred) = (crate::recall::needed_leavers(world), limits::deferred_leavers(world));
     let next = |member: &Member| {
         // The proof of one that is needed is void.
         let stage =
             if needed.contains(&member.id) { member.stage?.min(Stage::Drained) } else { member.stage? };
         let next = removal::next(stage, Seen::of(member), plan.recalled.contains(&member.id));
+        let next = if deferred.contains(&member.id) { next.deferred(Seen::of(member)) } else { next };
         Some((member.id, next.unless_paused(held.contains(&member.id))))
     };
     let removals: BTreeMap<MemberId, Next> = world.members().filter_map(next).collect();
@@ -400,7 +401,9 @@ fn orders(
     let awaits_others = drain::is_about_to_end(world, seen);
     let requests = &world.cluster.requests;
     let drained_strays = strays(|stray| stray.standing == Standing::Excluded && stray.drained);
-    let drained_strays = &drained_strays - &limits::held_among(world, drained_strays.clone());
+    let held_strays =
+        limits::held_among(world, drained_strays.iter().copied().filter(|_| Guard::StraysAreHeld.holds()));
+    let drained_strays = &drained_strays - &held_strays;
     let is_late = |gone: &&Volume| {
         gone.needs_proof && world.snapshot.hosts.get(&gone.host).is_some_and(|host| host.ready)
     };

@@ -44,6 +44,10 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         | Guard::RolloutCountsTimeWatched
         | Guard::RolloutSeesDataMove
         | Guard::RolloutsAreAdopted => return fleet::run(seed),
+        Guard::LeaversKeepTheirLimits
+        | Guard::WindowsTakeTurns
+        | Guard::HoldsNeedRunningTime
+        | Guard::StraysAreHeld => return fleet::limits::run(seed),
         Guard::LineageOnlyRises | Guard::LineagesAreCompared | Guard::EarlierEpochsEnd => {
             return crate::old_quorum(seed);
         }
@@ -261,7 +265,11 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         Guard::ConfirmedLead | Guard::SaveInItsTerm => {
             unreachable!("controllers run alone")
         }
-        Guard::RolloutWaitsForAPlace
+        Guard::LeaversKeepTheirLimits
+        | Guard::WindowsTakeTurns
+        | Guard::HoldsNeedRunningTime
+        | Guard::StraysAreHeld
+        | Guard::RolloutWaitsForAPlace
         | Guard::RolloutWaitsOutTrouble
         | Guard::RolloutHalts
         | Guard::RolloutCountsTimeWatched

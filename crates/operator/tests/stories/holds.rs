@@ -177,6 +177,33 @@ fn leavers_whose_windows_share_no_hour_take_turns() {
 }
 
 #[test]
+fn an_excluded_leaver_that_is_given_a_window_waits_for_its_turn_too() {
+    let mut model = cluster(NINE);
+    model.ask(limited(scale(8), MORNINGS));
+    model.ask(limited(scale(7), "window: any"));
+    model.run_for(2);
+    model.ask(limited(apply("members: 7, coordinators: 3, shards: 64"), "window: 12:00-13:00"));
+    for drained in 1..=2 {
+        model.run_for(2);
+        model.skip(Duration::from_hours(6));
+        model.run_for(20);
+        assert!(model.reached(Stage::Drained).len() <= drained);
+    }
+    model.skip(Duration::from_hours(18));
+    model.converge();
+}
+
+#[test]
+fn a_paused_growth_says_that_it_is_paused() {
+    let mut model = cluster(SIX);
+    model.ask(scale(9));
+    model.run_until("some copies", |model| model.database.seen.copied_bytes > 0);
+    model.ask(pause(true));
+    model.run_for(5);
+    model.assert_waits_on("paused");
+}
+
+#[test]
 fn a_replacement_does_not_wait_for_a_rebalances_window_even_if_it_names_a_member_of_that() {
     for is_moved_anyway in [false, true] {
         let mut model = Model::with_zones("abc");

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ebb_api::words::list;
 use ebb_api::{Batch, Cluster, Error, HoldCount, Objects, Period, Result, Stage, Write, member_name};
-use ebb_protocol::{ClusterId, MemberId, Time};
+use ebb_protocol::{ClusterId, MemberId, Time, guard::Guard};
 
 use super::{Observations, Transaction};
 
@@ -110,7 +110,10 @@ impl Transaction<'_> {
         if reading.0 != stored {
             *reading = (stored, now);
         }
-        let running_time = stored.running_time.0.saturating_add(now.saturating_sub(reading.1));
+        let running_time = match Guard::HoldsNeedRunningTime.holds() {
+            true => stored.running_time.0.saturating_add(now.saturating_sub(reading.1)),
+            false => self.now.wall.duration_since(stored.since).unsigned_abs(),
+        };
         HoldCount { running_time: Period(running_time), counted_at: self.now.wall, ..stored }
     }
 

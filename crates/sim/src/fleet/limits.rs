@@ -122,7 +122,8 @@ impl Story {
         let (member, volume) = volumes.into_iter().choose(&mut self.random).expect("there are members");
         let (mut flags, mut spec) = (self.draw_limits(0.6), cluster.spec);
         let members = Some(self.pick(&[3, 5, 6, 7, 8, 9, 12]));
-        let retire_too = self.random.random_bool(0.2).then_some(Retirement::Auto);
+        let retire_too =
+            (members != Some(spec.members) && self.random.random_bool(0.2)).then_some(Retirement::Auto);
         let resize = each(Action::Scale(Resize { members, retire: retire_too, ..Resize::default() }));
         let rollouts = self.model.core.objects().rollouts.values();
         let rollout = rollouts.filter(|it| it.is_open()).map(|it| it.name().to_owned()).next();
