@@ -148,8 +148,11 @@ pub enum Command {
 pub struct Terms {
     /// Its spec is the live one, edited. So it holds no old value by mistake, and brings no file up to date.
     pub is_edit: bool,
-    /// Its sender has seen the stored spec, so its file holds no old value by mistake either.
+    /// Its file has been checked for old values already, as that of a rollout's step was at its admission.
     pub knows_spec: bool,
+    /// It is the retirement of a `kubectl drain`. The cordon that came first is part of it, and so ends with it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_drain: bool,
     /// For this change, in place of the spec's.
     pub limits: crate::Limits,
 }

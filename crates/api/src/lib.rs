@@ -49,8 +49,8 @@ pub use judgement::{Harm, Safety, State};
 pub use local_gateway::{LocalGatewayAnswer, LocalGatewayCall, LocalGatewayReport, Permit};
 pub use metrics::{GatewayName, GatewayReport, Measured, OperatorMetrics, Passes};
 pub use names::{
-    LAST_APPLIED, MOST_HOST_LABELS, OPERATOR_POD, ZONE_LABEL, closest, in_member_order, member_name,
-    split_member_name, validate_label, validate_name,
+    LAST_APPLIED, MOST_HOST_LABELS, OPERATOR_POD, UNDO_ANNOTATION, ZONE_LABEL, closest, in_member_order,
+    member_name, split_member_name, validate_label, validate_name,
 };
 pub use object::*;
 pub use objects::{Change, Objects, Snapshot};

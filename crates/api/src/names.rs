@@ -12,6 +12,8 @@ pub const OPERATOR_POD: &str = "ebb-operator";
 pub const ZONE_LABEL: &str = "topology.kubernetes.io/zone";
 /// Where `kubectl apply` keeps a copy of its file. No person sets it.
 pub const LAST_APPLIED: &str = "kubectl.kubernetes.io/last-applied-configuration";
+/// Setting this annotation with `kubectl` asks for the undo of a change. It isn't stored.
+pub const UNDO_ANNOTATION: &str = "ebb/undo";
 pub const MOST_HOST_LABELS: usize = 32;
 
 const LONGEST: usize = 63;

@@ -27,17 +27,14 @@ pub async fn run(home: &Home, change: Change, format: Format) -> Result<()> {
     let asks = matches!(change, Change::Apply { yes, .. } | Change::Scale { yes, .. } | Change::Undo { yes, .. } if !yes.yes);
     let each = |clusters: Clusters, action| Command::Each { clusters: clusters.into(), action };
     let forced = |command: Command, force| if force { Command::Forced(command.into()) } else { command };
-    let with = |command: Command, terms: Terms| {
+    let limited = |command: Command, limits: Limits| {
+        let terms = Terms { limits: limits.into(), ..Terms::default() };
         if terms == Terms::default() { command } else { Command::With { command: command.into(), terms } }
     };
-    let limited =
-        |command, limits: Limits| with(command, Terms { limits: limits.into(), ..Terms::default() });
     let (command, DryRun { dry_run }) = match change {
         Change::Apply { file, if_generation, force, limits, pace, mode, .. } => {
             let apply = Command::Apply { manifests: read_manifests(&file)?, if_generation };
-            // Whoever names the generation has seen what it holds.
-            let terms = Terms { knows_spec: if_generation.is_some(), limits: limits.into(), is_edit: false };
-            (with(forced(pace.of(apply), force), terms), mode)
+            (limited(forced(pace.of(apply), force), limits), mode)
         }
         Change::Scale {
             clusters,

@@ -353,3 +353,19 @@ fn kubectl_shows_a_plan_and_a_requests_warnings() {
     let said = kubectl.run("scale cluster db --replicas 3").exited(0, "scale").stderr;
     assert!(said.contains("Warning: the cluster is paused; `ebb resume db`"), "{said}");
 }
+
+#[test]
+fn only_a_whole_file_brings_the_guard_against_old_files_up_to_date() {
+    let ebb = Ebb::up_with("a=2,b=1,c=1");
+    let (kubectl, old) = (Kubectl::new(&ebb), "members: 3, coordinators: 3, shards: 4");
+    ebb.create("db", old);
+    ebb.ok("scale db --members 4");
+    kubectl.write_spec("maxP99: 50ms");
+    for line in
+        ["apply --server-side -f db.yaml", "label cluster db team=x", "label cluster db team=x --overwrite"]
+    {
+        kubectl.ok(line);
+        let said = ebb.run_with_input("apply -f -", &document("db", old)).exited(3, line).stderr;
+        assert!(said.contains("members 4 -> 3"), "{said}");
+    }
+}

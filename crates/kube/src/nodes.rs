@@ -11,7 +11,7 @@ use axum::{
     extract::{Path, Query},
     http::{HeaderMap, StatusCode},
 };
-use ebb_api::{Command, Error, OPERATOR_POD, PodSelection};
+use ebb_api::{Command, Error, Need, OPERATOR_POD, PodSelection, Right};
 use serde_json::{Value, json};
 
 use crate::answer::{Answer, not_found, status};
@@ -29,6 +29,11 @@ pub async fn update<B: Backend>(
 ) -> Answer {
     let mut before = current(&app, Kind::Node, &name)?;
     let mut after = updated(before.clone(), &headers, &body)?;
+    // `kubectl label` sends a patch even if it has nothing to change.
+    if after == before {
+        app.permit(&Need::new(Right::Operate, "label").of(&name)).await?;
+        return Ok(Json(before));
+    }
     let take_flag = |node: &mut Value| node.get_mut("spec")?.as_object_mut()?.remove("unschedulable");
     let (was_flagged, labels) = (take_flag(&mut before), take_label_changes(&mut before, &mut after)?);
     let flag = take_flag(&mut after).map_or(Some(false), |flag| flag.as_bool());
@@ -81,6 +86,7 @@ pub async fn evict<B: Backend>(
         name.and_then(|name| objects.hosts.get(name)).map(|host| (host.metadata.name.clone(), host.retiring))
     };
     if let Some((host, false)) = &host {
+        options.terms.is_drain = true;
         options.run(&app, Command::Retire { hosts: vec![host.clone()], undo: false }).await?;
     }
     if options.dry_run.is_some() && host.is_some() {

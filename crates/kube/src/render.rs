@@ -287,6 +287,10 @@ fn cluster(objects: &Objects, cluster: &Cluster) -> Rendered {
     const CHANGES_SHOWN: usize = 5;
     let (members, history) =
         (objects.volumes_of(cluster.name()).count(), ebb_plan::history_rows(objects, cluster));
+    // 0.6.0 stored this annotation if a file had it, and the next patch would pass for a request.
+    let mut metadata = metadata.clone();
+    metadata.annotations.remove(ebb_api::UNDO_ANNOTATION);
+    let metadata = &metadata;
     Kind::Cluster.render(
         metadata,
         &[],

@@ -8,6 +8,7 @@ use axum::{
 };
 use ebb_api::{
     Action, Command, Error, LAST_APPLIED, Manifest, Need, PodSelection, Right, Scale, Selection, Terms,
+    UNDO_ANNOTATION,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -18,8 +19,6 @@ use crate::gateway_pod::GATEWAY;
 use crate::render::Kind;
 use crate::{conditions, patch};
 
-/// Setting this annotation asks for the undo of a change. It isn't stored.
-const UNDO: &str = "ebb/undo";
 const SET_BY_SERVER: [&str; 4] = ["uid", "resourceVersion", "generation", "creationTimestamp"];
 
 #[derive(Deserialize, Default)]
@@ -28,17 +27,21 @@ pub struct WriteOptions {
     pub dry_run: Option<String>,
     field_manager: String,
     force: bool,
+    /// What the handler has found out about the request.
+    #[serde(skip)]
+    pub terms: Terms,
 }
 
 impl WriteOptions {
     /// Returns the request's warnings.
     pub async fn run(&self, app: &impl Backend, command: Command) -> Answer<HeaderMap> {
-        let command = match ["kubectl-edit", "kubectl-patch"].contains(&self.field_manager.as_str()) {
-            true => {
-                Command::With { command: command.into(), terms: Terms { is_edit: true, ..Terms::default() } }
-            }
-            false if self.force => Command::Forced(command.into()),
-            false => command,
+        let is_by_an_editor = ["kubectl-edit", "kubectl-patch"].contains(&self.field_manager.as_str());
+        let terms = Terms { is_edit: self.terms.is_edit || is_by_an_editor, ..self.terms.clone() };
+        let command = if self.force && !is_by_an_editor { Command::Forced(command.into()) } else { command };
+        let command = if terms == Terms::default() {
+            command
+        } else {
+            Command::With { command: command.into(), terms }
         };
         let outcome = app.command(command, self.dry_run.is_some()).await?;
         let warnings = outcome.warnings.iter().chain(outcome.clusters.iter().flat_map(|it| &it.warnings));
@@ -151,7 +154,7 @@ pub async fn create_cluster<B: Backend>(
 pub async fn update_cluster<B: Backend>(
     Extension(app): Extension<B>,
     Path(name): Path<String>,
-    Query(options): Query<WriteOptions>,
+    Query(mut options): Query<WriteOptions>,
     headers: HeaderMap,
     body: Bytes,
 ) -> Answer<Warned> {
@@ -164,21 +167,22 @@ pub async fn update_cluster<B: Backend>(
     }
     let generation = before["metadata"]["generation"].as_u64();
     let after = updated(before.clone(), &headers, &body)?;
+    let sent: Value = serde_saphyr::from_slice(&body).unwrap_or_default();
+    // `kubectl label` sends a patch even if it has nothing to change. Applying the live object would ask for its spec.
+    if after == before && sent.is_object() && sent["spec"].is_null() {
+        return Ok((HeaderMap::new(), Json(before)));
+    }
+    // A server-side apply that names no size is no whole file, and takes the rest from the live spec.
+    options.terms.is_edit = creates && sent["spec"]["members"].is_null();
     let is_relabelling = only_relabels(&headers, &before, &after);
     let manifest = manifest(after)?;
     if manifest.metadata.name != name {
         return Err(Error::invalid("a cluster cannot be renamed").into());
     }
-    if let Some(number) = manifest.metadata.annotations.get(UNDO) {
-        if !is_relabelling {
-            return Err(invalid(format!(
-                "{UNDO} is a request, and no part of a file; use `kubectl annotate`"
-            ))
-            .into());
-        }
-        let number = number
-            .parse()
-            .map_err(|_| invalid(format!("{UNDO} is {number:?}; give a number from status.history")))?;
+    if let Some(number) = manifest.metadata.annotations.get(UNDO_ANNOTATION).filter(|_| is_relabelling) {
+        let number = number.parse().map_err(|_| {
+            invalid(format!("{UNDO_ANNOTATION} is {number:?}; give a number from status.history"))
+        })?;
         let (clusters, action) =
             (Selection::Named(vec![name.clone()]), Action::Undo { change: Some(number) });
         let warnings = options.run(&app, Command::Each { clusters, action }).await?;

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use ebb_api::{
-    Admission, Cluster, ClusterSpec, Error, Headroom, Host, Layout, Preview, Result, Revision, Scale,
-    Snapshot,
+    Admission, Autoscale, Cluster, ClusterSpec, Error, Headroom, Host, Layout, Preview, Result, Revision,
+    Scale, Snapshot,
 };
 use ebb_protocol::MemberId;
 use ebb_protocol::admin::Observation;
@@ -166,33 +166,45 @@ pub fn undo(
     admit(&world, spec, zones, world.cluster.requests.replace.clone(), Wording::ScaleCommand)
 }
 
-/// An origin that has taken over later keys may contradict itself. It then takes over the cluster's coordinators or its
-/// size too, or else both. Returns which, if any.
-pub fn reconcile_origin(origin: &mut Revision, cluster: &Cluster) -> Option<&'static str> {
+/// An origin that has taken over later keys may contradict itself. It then takes over as few as it can of the cluster's
+/// size, coordinators and autoscale bounds. Returns which, if any. `own_bounds` are those that the origin had at first.
+pub fn reconcile_origin(
+    origin: &mut Revision,
+    cluster: &Cluster,
+    own_bounds: Option<Autoscale>,
+) -> Option<String> {
+    const SETTINGS: [&str; 3] = ["size", "coordinators", "autoscale"];
     let present = &cluster.spec;
-    let with_coordinators = |mut it: Revision| {
-        (it.spec.coordinators, it.spec.coordinator_zones) = (present.coordinators, present.coordinator_zones);
+    let keeping = |[size, coordinators, bounds]: [bool; 3]| {
+        let mut it = origin.clone();
+        if size {
+            (it.spec.members, it.spec.min_members) = (present.members, present.min_members);
+            (it.spec.zones, it.layout) = (present.zones.clone(), cluster.layout.clone());
+        }
+        if coordinators {
+            (it.spec.coordinators, it.spec.coordinator_zones) =
+                (present.coordinators, present.coordinator_zones);
+        }
+        if bounds {
+            it.spec.autoscale = present.autoscale;
+        }
         it
     };
-    let with_size = |mut it: Revision| {
-        (it.spec.members, it.spec.min_members) = (present.members, present.min_members);
-        (it.spec.zones, it.layout) = (present.zones.clone(), cluster.layout.clone());
-        it
-    };
+    let later_min =
+        origin.spec.autoscale.map(|it| it.min).filter(|min| Some(*min) > own_bounds.map(|it| it.min));
     let is_sound = |Revision { spec, layout, .. }: &Revision| {
         spec.validate().is_ok()
             && spec.min_members.is_none_or(|least| least <= spec.members)
+            && later_min.is_none_or(|min| min.min(present.members) <= spec.members)
             && Target::new(spec, layout.zones.clone(), BTreeSet::new()).spread_problem().is_none()
     };
-    let choices = [
-        (origin.clone(), None),
-        (with_coordinators(origin.clone()), Some("coordinators")),
-        (with_size(origin.clone()), Some("size")),
-        (with_size(with_coordinators(origin.clone())), Some("size and coordinators")),
-    ];
-    let kept;
-    (*origin, kept) = choices.into_iter().find(|(choice, _)| is_sound(choice))?;
-    kept
+    let choices = (0..8).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0));
+    let cost = |kept: &[bool; 3]| (kept.iter().filter(|it| **it).count(), kept[0]);
+    let kept = choices.filter(|kept| is_sound(&keeping(*kept))).min_by_key(cost)?;
+    *origin = keeping(kept);
+    let names =
+        Vec::from_iter(SETTINGS.into_iter().zip(kept).filter(|(_, is_kept)| *is_kept).map(|(name, _)| name));
+    (!names.is_empty()).then(|| names.join(" and "))
 }
 
 /// Judges a snapshot in which hosts have just been retired, forgotten or brought back. Only a retirement
@@ -308,6 +320,11 @@ fn admit_with(
     replace: BTreeSet<MemberId>,
     wording: Wording,
 ) -> Result<Admission> {
+    // Every new spec passes here. One that 0.6.0 stored unchecked is no reason to refuse a request that leaves it alone.
+    if spec != world.cluster.spec {
+        let invalid = |error| format!("{}: this would leave an invalid spec: {error}", world.cluster.name());
+        spec.validate().map_err(|error| Error::refused(invalid(error)))?;
+    }
     if spec.host_selector != world.cluster.spec.host_selector {
         let admit =
             |there: &World| admit_with(there, headroom, spec.clone(), (zones, scaled_from), replace, wording);

@@ -6,11 +6,12 @@
 use std::time::Duration;
 
 use ebb_api::words::time;
-use ebb_api::{Autoscale, Hour, Snapshot};
-use ebb_protocol::admin::Observation;
+use ebb_api::{Autoscale, Bound, Hour, Snapshot};
+use ebb_protocol::admin::{Hindrance, Observation};
 use jiff::Timestamp;
 
 use crate::advice::{bound_at, least_size};
+use crate::guards::stored_spec_problem;
 use crate::membership::Membership;
 use crate::world::World;
 
@@ -27,6 +28,8 @@ pub enum Resizing {
     To(u32, String),
     /// The cluster is too small, and can't be grown.
     Stuck(String),
+    /// The cluster is too small, and is to be grown as soon as what holds it has ended.
+    Held(String),
 }
 
 pub fn autoscale(
@@ -36,16 +39,24 @@ pub fn autoscale(
     now: Timestamp,
 ) -> Option<Resizing> {
     let (Autoscale { min, max }, members) = (snapshot.cluster.spec.autoscale?, snapshot.cluster.spec.members);
+    if let Some(problem) = stored_spec_problem(&snapshot.cluster) {
+        return Some(Resizing::Stuck(problem));
+    }
     let world = World::new(snapshot, Some(seen), now);
-    if seen.is_registering() || seen.shards.total == 0 || held_by(&world).is_some() {
+    if seen.is_registering() || seen.shards.total == 0 {
         return None;
     }
     let bound = bound_at(&world, members);
+    if let Some(why) = held_by(&world, bound) {
+        return bound.map(|bound| {
+            Resizing::Held(format!("{members} members are too few for its {bound}, but {why}"))
+        });
+    }
     if bound.is_none() && members >= min && (members == min || shrink_held_by(&world, hours).is_some()) {
         return None;
     }
     let (least, limit) = least_size(&world);
-    let wanted = least.unwrap_or(members).clamp(min, max);
+    let wanted = least.unwrap_or(members).max(min).min(max);
     let why = match (least, limit) {
         (Some(least), Some(limit)) => format!("its least safe size is {least} members, limited by {limit}"),
         _ => "no size is enough on the present hosts".into(),
@@ -62,18 +73,21 @@ pub fn autoscale(
     }
 }
 
-/// What keeps it from any change of size. Its own shrink gives way to a growth.
-fn held_by(world: &World) -> Option<String> {
-    let requests = &world.cluster.requests;
-    let is_its_shrink = |origin: &&ebb_api::Revision| {
-        requests.latest.by == AUTOSCALER && origin.spec.members > world.cluster.spec.members
-    };
+/// What keeps the cluster from any change of size. `bound` says why it is too small, if it is.
+///
+/// Only a pause or a person's size holds a cluster that refuses writes, since no change could end meanwhile. A growth takes
+/// the place of a rollout's waiting step, so it waits for that long. A running resize holds nothing: it is the autoscaler's
+/// own, or a person's of over a day ago.
+fn held_by(world: &World, bound: Option<Bound>) -> Option<String> {
+    let (requests, members) = (&world.cluster.requests, world.cluster.spec.members);
+    let runs_another_change = requests.origin.as_ref().is_some_and(|it| it.spec.members == members);
     if let Some(at) = requests.sized_by_hand.filter(|at| world.since(*at) < DAY) {
         Some(format!("a person chose its size at {}, which stands for a day", time(at)))
     } else if requests.hold_removals() {
         Some("it is paused, or is being rebuilt from its volumes".into())
-    } else if world.snapshot.turn.is_some() || requests.origin.as_ref().is_some_and(|it| !is_its_shrink(&it))
-    {
+    } else if world.blockages().any(|it| it.kind == Hindrance::Full) {
+        None
+    } else if world.snapshot.turn.is_some() || (runs_another_change && bound != Some(Bound::Space)) {
         Some("a change is running".into())
     } else {
         None
@@ -92,9 +106,12 @@ fn shrink_held_by(world: &World, hours: &[Hour]) -> Option<String> {
         let watched = hours.iter().rfind(|it| it.number() == number).map_or(0, |it| it.watched);
         i64::from(watched) + LONGEST_GAP_SECONDS >= due
     };
-    if requests.origin.is_some()
-        || (requests.latest.by == AUTOSCALER && world.since(requests.latest.at) < DAY)
-    {
+    // 0.6.0 kept only the latest request.
+    let autoscaled_at =
+        requests.autoscaled_at.or((requests.latest.by == AUTOSCALER).then_some(requests.latest.at));
+    if requests.origin.is_some() {
+        Some("a change is running".into())
+    } else if autoscaled_at.is_some_and(|at| world.since(at) < DAY) {
         Some("it was resized less than a day ago".into())
     } else if !(now - 24..=now).all(was_watched) {
         Some("it hasn't been seen to serve for all of the last day".into())
@@ -110,7 +127,11 @@ fn shrink_held_by(world: &World, hours: &[Hour]) -> Option<String> {
 /// Why a cluster that has `autoscale` isn't at its least safe size.
 pub fn note(world: &World, hours: &[Hour], least: Option<u32>) -> Option<String> {
     let (Autoscale { min, max }, members) = (world.cluster.spec.autoscale?, world.cluster.spec.members);
-    let wanted = Some(least?.clamp(min, max)).filter(|wanted| *wanted != members)?;
-    let why = held_by(world).or_else(|| shrink_held_by(world, hours).filter(|_| wanted < members))?;
+    if let Some(problem) = stored_spec_problem(world.cluster) {
+        return Some(problem);
+    }
+    let wanted = Some(least?.max(min).min(max)).filter(|wanted| *wanted != members)?;
+    let why = held_by(world, bound_at(world, members));
+    let why = why.or_else(|| shrink_held_by(world, hours).filter(|_| wanted < members))?;
     Some(format!("autoscale doesn't take it to {wanted} members now, because {why}"))
 }

@@ -17,6 +17,12 @@ pub(crate) fn check_min_members(cluster: &Cluster, spec: &ClusterSpec) -> Result
     }
 }
 
+/// What to mend, if 0.6.0 has stored a spec that isn't valid.
+pub(crate) fn stored_spec_problem(cluster: &Cluster) -> Option<String> {
+    let error = cluster.spec.validate().err()?;
+    Some(format!("the stored spec is invalid: {error}; apply one that mends this"))
+}
+
 /// Refuses a spec that would put back a value which `ebb scale` has replaced.
 pub fn check_keeps_scale(cluster: &Cluster, admission: &Admission) -> Result<()> {
     let (file, now) = (&admission.spec, &cluster.spec);
@@ -63,29 +69,36 @@ pub fn check_keeps_scale(cluster: &Cluster, admission: &Admission) -> Result<()>
 /// What is left of [`ebb_api::Requests::scaled_away`] after a cancel, or an edit of the live object. Neither brings a file
 /// up to date, so only the keys that no scale has replaced follow it.
 pub fn scaled_away_after(cluster: &Cluster, new: &ClusterSpec) -> Vec<ClusterSpec> {
-    fn follow<T: PartialEq + Clone>(old: &mut T, now: &T, new: &T) {
-        if old == now {
-            old.clone_from(new);
-        }
+    fn is_unscaled<T: PartialEq>(cluster: &Cluster, key: impl Fn(&ClusterSpec) -> T) -> bool {
+        cluster.requests.scaled_away.iter().all(|old| key(old) == key(&cluster.spec))
     }
-    let now = &cluster.spec;
     let mut left = cluster.requests.scaled_away.clone();
     for old in &mut left {
-        let mut old_size = size(old);
-        follow(&mut old_size, &size(now), &size(new));
-        (old.members, old.zones) = old_size;
-        follow(&mut old.coordinator_zones, &now.coordinator_zones, &new.coordinator_zones);
-        follow(&mut old.drain_rate, &now.drain_rate, &new.drain_rate);
-        follow(&mut old.volume_size, &now.volume_size, &new.volume_size);
+        if is_unscaled(cluster, size) {
+            (old.members, old.zones) = size(new);
+        }
+        if is_unscaled(cluster, |it| it.coordinator_zones) {
+            old.coordinator_zones = new.coordinator_zones;
+        }
+        if is_unscaled(cluster, |it| it.drain_rate) {
+            old.drain_rate = new.drain_rate;
+        }
+        if is_unscaled(cluster, |it| it.volume_size) {
+            old.volume_size = new.volume_size;
+        }
     }
-    left.retain(|old| !is_scaled_alike(old, new));
-    left
+    // The first is the one that was applied, so no other may take its place.
+    let later = left.split_off(left.len().min(1));
+    left.extend(later.into_iter().filter(|old| !is_scaled_alike(old, new)));
+    if left.iter().all(|old| is_scaled_alike(old, new)) { Vec::new() } else { left }
 }
 
-/// Under `autoscale`, a file that still has a size which has since been replaced leaves the size as it is.
+/// Under `autoscale`, a file asks for a size only if that differs from the one last applied. Gives any other file the
+/// present size, and returns whether that changed it.
 pub fn follow_autoscale(cluster: &Cluster, file: &mut ClusterSpec) -> bool {
-    let is_old = cluster.requests.scaled_away.iter().any(|old| size(old) == size(file));
-    let follows = is_old && file.autoscale.is_some() && cluster.spec.autoscale.is_some();
+    let is_as_applied = cluster.requests.scaled_away.first().is_some_and(|old| size(old) == size(file));
+    let is_autoscaled = file.autoscale.is_some() && cluster.spec.autoscale.is_some();
+    let follows = is_as_applied && is_autoscaled && size(file) != size(&cluster.spec);
     if follows {
         (file.members, file.zones) = size(&cluster.spec);
     }

@@ -154,7 +154,7 @@ fn coordinator_health(world: &World, is_up: impl Fn(&Member) -> bool) -> Coordin
 }
 
 fn warnings(world: &World, converged: bool) -> Vec<String> {
-    let mut warnings = Vec::new();
+    let mut warnings = Vec::from_iter(crate::guards::stored_spec_problem(world.cluster));
     warnings.extend(blockers::reported(world).filter(|_| converged).map(|wait| wait.text));
     warnings.extend(disks::warnings(world));
     warnings.extend(crate::witnesses::alarms(world).map(|(_, text)| text));

@@ -114,7 +114,7 @@ pub struct Requests {
     /// Hosts that it should leave, but doesn't until a rollout comes to it, or since a cancel has kept it there.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub stays_on: BTreeSet<String>,
-    /// The specs that `ebb scale` has replaced, oldest first. A file may still hold any of them.
+    /// The specs that `ebb scale` has replaced, from the one last applied. A file may still hold any of them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub scaled_away: Vec<ClusterSpec>,
     /// The spec that the running operation started from. Set when a change is accepted, and cleared by
@@ -131,6 +131,9 @@ pub struct Requests {
     /// When a person last chose the size of a cluster that has `autoscale`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sized_by_hand: Option<Timestamp>,
+    /// When the autoscaler last did.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub autoscaled_at: Option<Timestamp>,
     /// The room that the running operation was admitted with. Other clusters' requests count it as taken.
     #[serde(skip_serializing_if = "Claims::is_empty")]
     pub claims: Claims,

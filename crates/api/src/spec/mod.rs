@@ -19,7 +19,7 @@ pub use units::Objective;
 pub use units::{DrainRate, Period, Size};
 pub use window::Window;
 
-use crate::{Error, MOST_HOST_LABELS, Result, validate_label, validate_name};
+use crate::{Error, MOST_HOST_LABELS, Result, UNDO_ANNOTATION, validate_label, validate_name};
 
 pub const API_VERSION: &str = "ebb/v1";
 pub const MOST_MEMBERS: u32 = 10_000;
@@ -271,6 +271,12 @@ impl Manifest {
             return problem("namespace", message);
         }
         let ManifestMetadata { labels, annotations, .. } = &self.metadata;
+        if annotations.contains_key(UNDO_ANNOTATION) {
+            let message = format!(
+                "{UNDO_ANNOTATION} is a request, and no part of a file; use `kubectl annotate` or `ebb undo`"
+            );
+            return problem("annotations", message);
+        }
         let bytes: usize = labels.iter().chain(annotations).map(|(key, value)| key.len() + value.len()).sum();
         if bytes > MOST_METADATA_BYTES {
             let most = Size(MOST_METADATA_BYTES as u64);

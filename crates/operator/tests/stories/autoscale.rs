@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use ebb_api::{ErrorKind, Stage};
+use ebb_api::{Autoscale, Change, Command, ErrorKind, Limits, Period, RolloutPace, Stage, Terms};
+use ebb_orchestrator::Entry;
+use ebb_protocol::admin::{Blockage, Hindrance};
 
 use crate::load::{DAY, load, loaded, plan};
 use crate::model::*;
@@ -152,5 +154,173 @@ fn bad_bounds_are_named() {
         );
         let error = ebb_api::parse_manifests(file.as_bytes()).unwrap_err();
         assert!(error.kind == ErrorKind::Invalid && error.message.contains(words), "{error}");
+    }
+}
+
+fn with(command: Command, terms: Terms) -> Command {
+    Command::With { command: command.into(), terms }
+}
+
+fn warnings(model: &Model) -> usize {
+    model.events().into_iter().filter(|it| *it == "AutoscaleFailed").count()
+}
+
+#[test]
+fn crossed_bounds_in_the_store_are_named_and_can_be_mended() {
+    let mut model = loaded(&format!("members: 6, {KEYS}"), 0.1);
+    let mut cluster = model.snapshot().cluster;
+    cluster.spec.autoscale = Some(Autoscale { min: 8, max: 7 });
+    model.saved.push(Entry::Change(Change::Cluster(NAME.into(), Some(cluster.into())).into()));
+    model.restore_store(model.saved.len());
+    model.run_for(20);
+    let names_it =
+        |texts: &[String]| texts.iter().any(|it| it.contains("max is 7, which is under its min of 8"));
+    assert!(names_it(&model.status().warnings) && names_it(&plan(&model).notes) && warnings(&model) == 1);
+    model.ask(replace(model.members().first().copied()));
+    model.converge();
+    model.ask(apply("members: 7, autoscale: {min: 8, max: 9}"));
+    assert!(model.refused(cancel()).contains("invalid spec"));
+    model.run_until("its min", |model| size(model) == 8);
+}
+
+#[test]
+fn only_a_forced_file_goes_back_to_the_size_that_was_last_applied() {
+    let file = || apply(&format!("members: 5, {KEYS}, replaceAfter: 7m"));
+    let pace = RolloutPace { at_once: 1, soak: Period(Duration::ZERO) };
+    let rolled_out = || Command::Rollout { command: file().into(), pace };
+    for (request, members) in [
+        (with(file(), Terms { knows_spec: true, ..Terms::default() }), 6),
+        (rolled_out(), 6),
+        (Command::Forced(file().into()), 5),
+        (Command::Forced(rolled_out().into()), 5),
+    ] {
+        let mut model = Model::cluster(&format!("members: 5, {KEYS}"));
+        model.run_until("its min", |model| size(model) == 6);
+        model.converge();
+        model.ask(request);
+        model.run_for(2);
+        assert_eq!(size(&model), members);
+    }
+}
+
+#[test]
+fn a_file_with_a_new_size_is_carried_out_or_refused_and_its_old_size_never_comes_back() {
+    let file = |members: u32| apply(&format!("members: {members}, {KEYS}"));
+    let mut model = Model::cluster(&format!("members: 6, {KEYS}"));
+    model.ask(scale(12));
+    model.ask(scale(9));
+    assert!(model.refused(file(12)).contains("members 9 -> 12"));
+
+    model.converge();
+    model.ask(scale(6));
+    model.ask(cancel());
+    model.ask(file(6));
+    assert_eq!(size(&model), 9, "a cancelled scale to the file's size");
+
+    model.ask(file(9));
+    model.ask(with(file(11), Terms { is_edit: true, ..Terms::default() }));
+    model.ask(file(9));
+    assert_eq!(size(&model), 11, "an edit of the live object");
+    model.ask(file(12));
+    assert_eq!(size(&model), 12);
+}
+
+#[test]
+fn a_persons_size_stands_with_any_new_bounds_that_allow_it() {
+    let file =
+        |members, max| apply(&format!("members: {members}, autoscale: {{min: 6, max: {max}}}, window: any"));
+    let mut model = loaded("members: 6, autoscale: {min: 6, max: 7}, window: any", 0.1);
+    model.watch_for(DAY + 2 * HOUR);
+    for max in [12, 15] {
+        model.ask(file(10, max));
+        model.converge();
+        model.watch_for(HOUR / 2);
+        assert_eq!(size(&model), 10);
+    }
+    model.ask(file(10, 8));
+    model.run_until("a shrink", |model| size(model) == 6);
+}
+
+fn small() -> Model {
+    loaded("members: 6, autoscale: {min: 6, max: 20}, window: any, shards: 256, volumeSize: 300MiB", 0.1)
+}
+
+#[test]
+fn no_other_request_lets_it_shrink_on_the_day_of_a_growth() {
+    let mut model = small();
+    model.watch_for(DAY + 2 * HOUR);
+    model.database.data_bytes = Some(600 << 20);
+    model.run_until("a growth", |model| size(model) > 6);
+    model.converge();
+    let grown = size(&model);
+    model.database.data_bytes = Some(1 << 20);
+    model.ask(replace(model.members().first().copied()));
+    model.converge();
+    model.watch_for(DAY - HOUR);
+    assert_eq!(size(&model), grown);
+    model.watch_for(2 * HOUR);
+    assert_eq!(size(&model), 6);
+}
+
+#[test]
+fn it_grows_again_during_its_own_growth_whoever_has_asked_for_something_since() {
+    let mut model = small();
+    model.operator_runs = false;
+    model.database.data_bytes = Some(500 << 20);
+    model.run_until("a growth", |model| size(model) > 6);
+    let grown = size(&model);
+    model.ask(replace(model.members().first().copied()));
+    model.database.data_bytes = Some(900 << 20);
+    model.run_for(10);
+    assert!(size(&model) > grown);
+}
+
+#[test]
+fn it_grows_for_space_during_a_long_hold_and_a_cancel_of_that_leaves_the_growth() {
+    let mut model = small();
+    let host = model.host_of(*model.members().first().unwrap());
+    let limits = Limits { hold: Some(Period(30 * DAY)), ..Limits::default() };
+    model.ask(with(retire(&[host], false), Terms { limits, ..Terms::default() }));
+    model.run_until_stage(Stage::Drained);
+    model.database.data_bytes = Some(600 << 20);
+    model.run_for(10);
+    let grown = size(&model);
+    model.database.data_bytes = Some(1 << 20);
+    model.run_for(10);
+    model.ask(cancel());
+    assert!(grown > 6 && size(&model) == grown, "{grown}");
+}
+
+#[test]
+fn a_cluster_in_a_rollout_grows_once_it_refuses_writes() {
+    let mut model = small();
+    model.operator_runs = false;
+    let file = apply(
+        "members: 6, autoscale: {min: 6, max: 20}, shards: 256, volumeSize: 300MiB, config: {logLevel: warn}",
+    );
+    let pace = RolloutPace { at_once: 1, soak: Period(Duration::ZERO) };
+    model.ask(Command::Rollout { command: file.into(), pace });
+    model.database.data_bytes = Some(600 << 20);
+    model.run_for(10);
+    assert_eq!((size(&model), warnings(&model)), (6, 1));
+    let (text, shards, members) = Default::default();
+    model.database.seen.blocked.push(Blockage { kind: Hindrance::Full, text, shards, members });
+    model.run_for(10);
+    assert!(size(&model) > 6);
+}
+
+#[test]
+fn it_says_so_if_a_pause_or_a_persons_size_keeps_a_cluster_too_small() {
+    for (request, is_lifted) in [(pause(true), true), (scale(6), false)] {
+        let mut model = small();
+        model.ask(request);
+        model.run_for(10);
+        assert_eq!(warnings(&model), 0);
+        model.database.data_bytes = Some(600 << 20);
+        model.run_for(90);
+        assert_eq!((size(&model), warnings(&model)), (6, 1));
+        model.ask(pause(false));
+        model.run_for(5);
+        assert_eq!(size(&model) > 6, is_lifted);
     }
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod advice;
+mod any_request;
 mod autoscale;
 mod choices;
 mod config;

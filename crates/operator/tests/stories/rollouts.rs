@@ -421,3 +421,65 @@ fn a_waiting_file_leaves_a_label_that_a_person_changed_and_then_set_back() {
     settle(&mut model);
     assert_eq!((model.members().len(), cluster(&model, NAME).metadata.labels["tier"].as_str()), (12, "gold"));
 }
+
+#[test]
+fn a_cancel_keeps_later_bounds_whole_and_the_size_that_they_need() {
+    let file = |members, rest: &str| apply(&format!("members: {members}, shards: 256, {rest}"));
+    for (later, members, bounds) in [
+        ("autoscale: {min: 8, max: 12}", 9, (8, 12)),
+        ("autoscale: {min: 5, max: 12}", 6, (5, 12)),
+        ("autoscale: {min: 6, max: 12}, minMembers: 8", 9, (6, 12)),
+        ("autoscale: {min: 6, max: 12}, replaceAfter: 1h", 6, (6, 7)),
+    ] {
+        let mut model = Model::cluster("members: 6, shards: 256, autoscale: {min: 6, max: 7}");
+        model.operator_runs = false;
+        roll_out(&mut model, file(9, "autoscale: {min: 6, max: 12}"), 0);
+        run_until_step(&mut model, NAME, StepStage::Changing);
+        model.ask(file(9, later));
+        model.ask(on(ROLLOUT, Action::Cancel));
+        let spec = &cluster(&model, NAME).spec;
+        assert_eq!(
+            (spec.members, spec.autoscale.map(|it| (it.min, it.max))),
+            (members, Some(bounds)),
+            "{later}"
+        );
+    }
+}
+
+#[test]
+fn every_form_of_resume_gets_past_a_cluster_that_was_deleted_in_its_turn() {
+    let both = Command::Each {
+        clusters: Selection::Named(vec![ROLLOUT.into(), FIRST.into()]),
+        action: Action::Resume,
+    };
+    let resumes = [on(ROLLOUT, Action::Resume), on_all(Action::Resume), both, on(FIRST, Action::Resume)];
+    for (index, resume) in resumes.iter().enumerate() {
+        for (destroys, is_paused) in [(false, false), (true, false), (false, index < 3), (true, index < 3)] {
+            let mut model = fleet();
+            model.operator_runs = false;
+            roll_out(&mut model, on_all(Action::Scale(size(5))), 0);
+            run_until_step(&mut model, FIRST, StepStage::Changing);
+            if is_paused {
+                model.ask(on(ROLLOUT, Action::Pause));
+            }
+            model.ask(Command::DeleteCluster {
+                cluster: FIRST.into(),
+                destroy_data: destroys.then(|| FIRST.into()),
+            });
+            model.run_for(2);
+            model.ask(resume.clone());
+            model.run_for(2);
+            assert_eq!((stage(&model, FIRST), cluster(&model, NAME).spec.members), (None, 5), "{resume:?}");
+        }
+    }
+}
+
+#[test]
+fn a_pace_of_no_clusters_at_once_is_refused_before_anything_is_rehearsed() {
+    let mut model = fleet();
+    roll_out(&mut model, files(&["new"], "members: 5"), 0);
+    let resize = Resize { retire: Some(ebb_api::Retirement::Auto), ..size(5) };
+    let pace = RolloutPace { at_once: 0, soak: Period(Duration::ZERO) };
+    let command = Command::Rollout { command: on("new", Action::Scale(resize)).into(), pace };
+    assert!(model.command(command, false).unwrap_err().message.contains("--at-once"));
+}

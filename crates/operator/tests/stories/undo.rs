@@ -169,3 +169,26 @@ fn a_rollout_is_undone_by_a_rollout_for_all_of_its_clusters_or_none() {
     done(&mut model, scale(12));
     assert!(model.refused(undo("rollout-3")).contains("intervened"));
 }
+
+#[test]
+fn an_undo_lifts_only_the_cordon_of_a_drain() {
+    for is_drain in [false, true] {
+        let (mut model, host) = (Model::cluster("members: 15"), ["a-2".to_owned()]);
+        model.ask(Command::Cordon { host: host[0].clone() });
+        let terms = ebb_api::Terms { is_drain, ..Default::default() };
+        done(&mut model, Command::With { command: retire(&host, false).into(), terms });
+        done(&mut model, undo(NAME));
+        assert_eq!(model.members_where(|it| it.host == host[0]).len(), usize::from(is_drain));
+    }
+}
+
+#[test]
+fn an_uncordon_bars_no_undo() {
+    let mut model = Model::cluster("members: 15");
+    done(&mut model, scale(10));
+    let host = model.host_of(*model.members().first().unwrap());
+    model.ask(Command::Cordon { host: host.clone() });
+    done(&mut model, retire(&[host], true));
+    done(&mut model, undo(NAME));
+    assert_eq!(model.members().len(), 15);
+}

@@ -18,7 +18,11 @@ use crate::lookup;
 /// The clusters whose fresh observations the planner would like for this command.
 pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<String> {
     match command.inner() {
-        Command::Each { clusters, action: Action::Scale(_) | Action::Rebalance | Action::Cancel } => {
+        Command::Each { clusters, action: Action::Scale(resize) } => {
+            let tenants = clusters_near(objects, resize.retired_hosts());
+            super::select(objects, clusters).into_iter().flatten().chain(tenants).collect()
+        }
+        Command::Each { clusters, action: Action::Rebalance | Action::Cancel } => {
             super::select(objects, clusters).into_iter().flatten().collect()
         }
         Command::Each { clusters, action: Action::Undo { change } } => {
@@ -27,11 +31,9 @@ pub fn clusters_to_observe(objects: &Objects, command: &Command) -> BTreeSet<Str
             } else {
                 super::select(objects, clusters).unwrap_or_default()
             };
-            given
-                .iter()
-                .flat_map(|name| objects.changes_to_undo(name, *change))
-                .map(|(name, _)| name.into())
-                .collect()
+            let undone = || given.iter().flat_map(|name| objects.changes_to_undo(name, *change));
+            let hosts = Vec::from_iter(undone().filter_map(|(_, it)| it).flat_map(|it| it.retired.clone()));
+            undone().map(|(name, _)| name.into()).chain(clusters_on(objects, &hosts)).collect()
         }
         Command::Maintenance { hosts, duration, .. } if !duration.is_zero() => clusters_on(objects, hosts),
         Command::Apply { manifests, .. } => {
@@ -148,7 +150,12 @@ impl Transaction<'_> {
             }
             Command::Cancel { cluster } => self.cancel_everything(&cluster, asker)?,
             Command::Pause { cluster, paused } => self.pause(&cluster, paused, by)?,
-            Command::Retire { hosts, undo } => self.retire(&hosts, undo, dry_run, asker)?,
+            Command::Retire { hosts, undo } => {
+                if undo || asker.terms.is_drain {
+                    self.edit_hosts(&hosts, |host| host.cordoned = false)?;
+                }
+                self.retire(&hosts, undo, dry_run, asker)?
+            }
             Command::Maintenance { hosts, duration, run } => self.maintain(&hosts, duration, run, asker)?,
             Command::Forget { hosts } => self.forget(&hosts, dry_run, asker)?,
             Command::Label { hosts, labels } => self.label(&hosts, &labels, asker)?,
@@ -269,9 +276,7 @@ impl Transaction<'_> {
 
     /// For every cluster at once.
     pub(super) fn set_retiring(&mut self, hosts: &[String], retiring: bool) -> Result<()> {
-        self.edit_hosts(hosts, |host| {
-            (host.retiring, host.cordoned) = (retiring, host.cordoned && retiring)
-        })?;
+        self.edit_hosts(hosts, |host| host.retiring = retiring)?;
         self.note_retired(hosts);
         if !retiring {
             self.note_hosts_back(hosts);
@@ -291,6 +296,13 @@ impl Transaction<'_> {
         dry_run: bool,
         asker: Asker,
     ) -> Result<Outcome> {
+        // Keeping a host that nobody was to leave is no change of its clusters, and mustn't stand in the way of an undo.
+        let objects = self.objects();
+        let was_to_be_left = |name: &&String| {
+            objects.hosts.get(*name).is_some_and(|it| it.retiring)
+                || objects.clusters.values().any(|it| it.requests.stays_on.contains(*name))
+        };
+        let concerned = Vec::from_iter(hosts.iter().filter(|it| !undo || was_to_be_left(it)).cloned());
         self.set_retiring(hosts, !undo)?;
         let names = hosts.join(", ");
         let (reason, message) = match (undo, dry_run) {
@@ -301,7 +313,7 @@ impl Transaction<'_> {
         };
         self.notice(None, reason, format!("{message}, by {}", asker.by));
         let outcome =
-            self.replan(hosts, &format!("{} {names}", if undo { "keep" } else { "retire" }), asker)?;
+            self.replan(&concerned, &format!("{} {names}", if undo { "keep" } else { "retire" }), asker)?;
         Ok(Outcome { messages: vec![message], ..outcome })
     }
 

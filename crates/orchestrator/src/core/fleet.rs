@@ -42,6 +42,8 @@ impl Transaction<'_> {
             Selection::Labelled(_) => Vec::new(),
         };
         let (names, is_all) = (select(self.objects(), &clusters)?, clusters == Selection::All);
+        let in_rollouts =
+            Vec::from_iter(names.iter().filter(|it| self.objects().step_of(it).is_some()).cloned());
         for name in steered {
             self.renumber_as_it_is(&ebb_api::RecordKey::Rollout(name.clone()));
             let Some(rollout) = self.objects().rollouts.get(&name).filter(|it| it.is_open()).cloned() else {
@@ -76,6 +78,11 @@ impl Transaction<'_> {
             _ => Outcome::default(),
         };
         for name in names {
+            // This very command may have closed the step of a cluster that is deleted, or was never created.
+            let is_gone = lookup::running_cluster(self.objects(), &name).is_err();
+            if is_gone && in_rollouts.contains(&name) && self.objects().step_of(&name).is_none() {
+                continue;
+            }
             outcomes.push(match action {
                 Action::Cancel => self.cancel_everything(&name, asker)?,
                 Action::Scale(_) | Action::Undo { .. } => break,
@@ -138,6 +145,9 @@ impl Transaction<'_> {
         pace: RolloutPace,
         asker: Asker,
     ) -> Result<Outcome> {
+        if pace.at_once == 0 {
+            return Err(Error::invalid("--at-once must be 1 or more"));
+        }
         if let Command::Each { clusters, action: Action::Undo { change } } = &command {
             return self.undo_changes(clusters, *change, Some(pace), asker);
         }
@@ -154,9 +164,6 @@ impl Transaction<'_> {
         pace: RolloutPace,
         asker: Asker,
     ) -> Result<Outcome> {
-        if pace.at_once == 0 {
-            return Err(Error::invalid("--at-once must be 1 or more"));
-        }
         let asker = Asker { intent: Some(ebb_plan::Intent::Rollout), ..asker };
         let (freed_hosts, previews) = self.rehearse(|rehearsal| {
             rehearsal.roll_through(&changes, pace.at_once, asker).map(|it| (rehearsal.freed_hosts(&it), it))

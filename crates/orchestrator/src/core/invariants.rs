@@ -1,6 +1,6 @@
 //! What every transaction leaves true. A breach is a fault in this crate, and must not reach the store.
 
-use ebb_api::{Change, Objects};
+use ebb_api::{Change, Cluster, ClusterSpec, Objects};
 
 /// `undo` holds what each of the transaction's changes replaced.
 pub(super) fn check(objects: &Objects, undo: &[Change]) {
@@ -44,6 +44,13 @@ pub(super) fn check(objects: &Objects, undo: &[Change]) {
             _ => {}
         }
     }
+}
+
+/// This is asked where a request replaces a spec, and not of every transaction, since an invalid spec that 0.6.0 stored
+/// may come back from the keepers.
+pub(super) fn check_new_spec(cluster: &Cluster, new: &ClusterSpec) {
+    let is_kept = cluster.metadata.generation > 0 && *new == cluster.spec;
+    assert!(is_kept || new.validate().is_ok(), "{} would get an invalid spec", cluster.name());
 }
 
 /// Such a volume has no folder. It may have become pending in this very transaction.

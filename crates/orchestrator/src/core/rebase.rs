@@ -33,6 +33,8 @@ pub(super) fn undoing_for(step: &RolloutStep, cluster: &Cluster) -> Option<Revis
     let size = if found.layout.zones == made.layout.zones { origin } else { &found };
     let mut spec = rebase(&origin.spec, &made.spec, &found.spec);
     (spec.members, spec.zones) = (size.spec.members, size.spec.zones.clone());
+    // So are the bounds, which could otherwise cross.
+    spec.autoscale = if found.spec.autoscale == made.spec.autoscale { origin } else { &found }.spec.autoscale;
     Some(Revision { generation: origin.generation, spec, layout: size.layout.clone() })
 }
 

@@ -16,6 +16,8 @@ const WARNING_INTERVAL: Duration = Duration::from_hours(1);
 #[derive(Clone, Copy)]
 pub(super) struct Failure {
     bounds: Autoscale,
+    /// It only waits, so it looks again at every review.
+    is_held: bool,
     tried_at: Time,
     warned_at: Time,
 }
@@ -55,28 +57,48 @@ impl Transaction<'_> {
     fn autoscale(&mut self, name: &str, observed: &Observations) -> Option<()> {
         let (autoscale, now) = (self.objects().clusters[name].spec.autoscale?, self.now.monotonic);
         let stuck = self.core.autoscale_failures.get(name).copied().filter(|it| it.bounds == autoscale);
-        if stuck.is_some_and(|it| now < it.tried_at + RETRY_INTERVAL) {
+        if stuck.is_some_and(|it| !it.is_held && now < it.tried_at + RETRY_INTERVAL) {
             return None;
         }
         self.check_no_request_is_missed().ok()?;
         let (snapshot, hours) = (self.objects().snapshot(name)?, self.objects().hours_of(name));
-        let why = match ebb_plan::autoscale(&snapshot, observed.get(name)?, hours, self.now.wall)? {
-            Resizing::Stuck(why) => why,
+        let (why, is_held) = match ebb_plan::autoscale(&snapshot, observed.get(name)?, hours, self.now.wall)?
+        {
+            Resizing::Stuck(why) => (why, false),
+            Resizing::Held(why) => (why, true),
             Resizing::To(members, why) => {
                 let resize = Resize { members: Some(members), ..Resize::default() };
                 let asked = self.attempt(|attempt| {
                     attempt.notice(Some(name), "Autoscaled", format!("to {members} members: {why}"));
-                    attempt.scale(name, &resize, Asker::new(AUTOSCALER, observed))
+                    attempt.scale(name, &resize, Asker::new(AUTOSCALER, observed))?;
+                    attempt.keep_growth_from_cancel(name);
+                    Ok(())
                 });
-                format!("a scale to {members} members is refused: {}", asked.err()?)
+                (format!("a scale to {members} members is refused: {}", asked.err()?), false)
             }
         };
-        let warned_at = stuck.map(|it| it.warned_at).filter(|at| now < *at + WARNING_INTERVAL);
+        let same = stuck.filter(|it| it.is_held == is_held);
+        let warned_at = same.map(|it| it.warned_at).filter(|at| now < *at + WARNING_INTERVAL);
         if warned_at.is_none() {
             self.warn(Some(name), "AutoscaleFailed", why);
         }
-        let failure = Failure { bounds: autoscale, tried_at: now, warned_at: warned_at.unwrap_or(now) };
+        let failure =
+            Failure { bounds: autoscale, is_held, tried_at: now, warned_at: warned_at.unwrap_or(now) };
         self.core.autoscale_failures.insert(name.into(), failure).map(drop)
+    }
+
+    /// Whoever cancels their own change hasn't asked to undo a growth that joined it.
+    fn keep_growth_from_cancel(&mut self, name: &str) {
+        let mut cluster = self.objects().clusters[name].clone();
+        let is_its_own = self.objects().history_of(name).last().is_some_and(|it| it.by == AUTOSCALER);
+        let (members, zones) = (cluster.spec.members, cluster.spec.zones.clone());
+        if let Some(origin) =
+            cluster.requests.origin.as_mut().filter(|it| !is_its_own && it.spec.members < members)
+        {
+            (origin.spec.members, origin.spec.zones, origin.layout) =
+                (members, zones, cluster.layout.clone());
+            self.put_cluster(cluster);
+        }
     }
 
     fn steer_drain(&mut self, name: &str, measured: &Measured, observed: &Observations) -> Option<()> {

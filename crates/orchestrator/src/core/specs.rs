@@ -71,11 +71,8 @@ impl Transaction<'_> {
         cluster.requests.restore = restore.or(cluster.requests.restore);
         let generation = cluster.metadata.generation;
         self.check_generation(name, if_generation)?;
-        let may_be_stale = !(asker.is_forced
-            || asker.terms.is_edit
-            || asker.terms.knows_spec
-            || was_up_to_date(&cluster, &metadata));
-        let is_behind = (may_be_stale || asker.is_rollout) && ebb_plan::follow_autoscale(&cluster, &mut spec);
+        let is_meant_as_it_is = asker.is_forced || asker.terms.is_edit || was_up_to_date(&cluster, &metadata);
+        let is_behind = !is_meant_as_it_is && ebb_plan::follow_autoscale(&cluster, &mut spec);
         (cluster.metadata.labels, cluster.metadata.annotations) = (metadata.labels, metadata.annotations);
         // Asking for the restored spec accepts the rollback, which `wait` would otherwise go on reporting.
         cluster.state.rollback = None;
@@ -86,14 +83,18 @@ impl Transaction<'_> {
             self.check_no_request_is_missed()?;
         }
         self.check_load(&snapshot, &admission, asker)?;
-        if may_be_stale {
+        if !is_meant_as_it_is && !asker.terms.knows_spec {
             ebb_plan::check_keeps_scale(&snapshot.cluster, &admission)?;
         }
-        snapshot.cluster.requests.scaled_away = if asker.terms.is_edit || is_behind {
-            ebb_plan::scaled_away_after(&snapshot.cluster, &spec)
+        let cluster = &mut snapshot.cluster;
+        if asker.terms.is_edit && spec.autoscale.is_some() && spec.members != cluster.spec.members {
+            // The file's size is still the one that was last applied.
+            note_scaled_away(cluster, &spec);
+        } else if asker.terms.is_edit || is_behind {
+            cluster.requests.scaled_away = ebb_plan::scaled_away_after(cluster, &spec);
         } else {
-            Vec::new()
-        };
+            cluster.requests.scaled_away.clear();
+        }
         let what =
             if generation == 0 { format!("create with {} members", spec.members) } else { "apply".into() };
         let mut preview = self.accept(snapshot.cluster, admission, what, asker);
@@ -290,11 +291,7 @@ impl Transaction<'_> {
         let changes_only_limits = spec == ClusterSpec { hold, window, max_p99, ..cluster.spec.clone() }
             && (&layout, &replace) == (&cluster.layout, &cluster.requests.replace)
             && (relabelled.is_empty() || asker.terms.limits.is_empty());
-        if spec.autoscale != cluster.spec.autoscale {
-            cluster.requests.sized_by_hand = None;
-        } else if spec.members != cluster.spec.members {
-            note_sized(&mut cluster, asker, self.now.wall);
-        }
+        super::invariants::check_new_spec(&cluster, &spec);
         let before = cluster.revision();
         if revised || is_only_relabelled || matches!(effect, Effect::Created | Effect::Restored) {
             cluster.metadata.generation += 1;
@@ -302,6 +299,16 @@ impl Transaction<'_> {
         cluster.requests.overruled.retain(|member| replace.contains(member));
         cluster.requests.choices.retain(|member, _| replace.contains(member));
         (cluster.spec, cluster.layout, cluster.requests.replace) = (spec, layout, replace);
+        if cluster.spec.members != before.spec.members {
+            note_sized(&mut cluster, asker, self.now.wall);
+        }
+        // New bounds that leave the size out are the later word on it.
+        let ClusterSpec { autoscale, members, .. } = cluster.spec;
+        if autoscale != before.spec.autoscale
+            && autoscale.is_none_or(|it| !(it.min..=it.max).contains(&members))
+        {
+            cluster.requests.sized_by_hand = None;
+        }
         preview.changes.extend(relabelled);
         cluster.requests.deleted = false;
         cluster.requests.adopted &= is_only_relabelled;
@@ -387,9 +394,11 @@ pub(super) fn intent_of<'a>(what: &str, changes_only_limits: bool, asker: Asker<
     }
 }
 
-/// A person's choice of a size stands, even if it is the present one.
+/// Records who chose the size, and when. A person's choice stands, even if it is the present one.
 fn note_sized(cluster: &mut Cluster, asker: Asker, now: jiff::Timestamp) {
-    if cluster.spec.autoscale.is_some() && asker.by != ebb_plan::AUTOSCALER {
+    if asker.by == ebb_plan::AUTOSCALER {
+        cluster.requests.autoscaled_at = Some(now);
+    } else if cluster.spec.autoscale.is_some() {
         cluster.requests.sized_by_hand = Some(now);
     }
 }

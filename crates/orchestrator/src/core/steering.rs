@@ -53,13 +53,14 @@ impl Transaction<'_> {
                 _ => {}
             }
         }
-        let was_still = std::mem::take(&mut rollout.paused) | self.lift_halt(&mut rollout, by);
-        if was_still {
-            self.notice(None, "RolloutResumed", format!("{name} is resumed, by {by}"));
-        }
+        // A step that still had its cluster paused couldn't be left out.
         let mut messages = Vec::new();
         for step in &mut rollout.steps {
             messages.extend(self.release(step, by)?);
+        }
+        let was_still = std::mem::take(&mut rollout.paused) | self.lift_halt(&mut rollout, by);
+        if was_still {
+            self.notice(None, "RolloutResumed", format!("{name} is resumed, by {by}"));
         }
         self.save_rollout(rollout);
         messages
@@ -88,11 +89,12 @@ impl Transaction<'_> {
 
     /// A person's own pause of a cluster, or its end. That also lifts a halt that it has caused, of its rollout or its change of config.
     pub(super) fn pause(&mut self, name: &str, paused: bool, by: &str) -> Result<Outcome> {
-        let Some(mut rollout) = self.objects().step_of(name).map(|(rollout, _)| rollout.clone()) else {
+        let Some((mut rollout, index)) = self.rollout_of(name) else {
             lookup::running_cluster(self.objects(), name)?;
             return Ok(Outcome { messages: vec![self.set_paused(name, paused, by)?], ..Default::default() });
         };
         let (mut outcome, rollout_name) = (Outcome::default(), rollout.name().to_owned());
+        rollout.steps[index].holds_cluster = false;
         if !paused
             && rollout.halt.as_ref().is_some_and(|it| it.cluster == name)
             && self.lift_halt(&mut rollout, by)
@@ -100,8 +102,12 @@ impl Transaction<'_> {
             self.notice(None, "RolloutResumed", format!("{rollout_name} is no longer halted, by {by}"));
             outcome.messages.push(format!("{rollout_name} is no longer halted"));
         }
+        if !rollout.steps[index].stage.is_open() {
+            outcome.messages.push(format!("{name} is deleted, so {rollout_name} skips it"));
+        }
         if self.objects().clusters.contains_key(name) {
-            outcome.messages.push(self.set_paused(name, paused, by)?);
+            let message = self.set_paused(name, paused, by)?;
+            outcome.messages.extend(rollout.steps[index].stage.is_open().then_some(message));
         } else if paused && !rollout.paused {
             return Err(Error::refused(format!(
                 "{rollout_name} has yet to create {name}; `ebb pause {rollout_name}` holds that"
@@ -110,7 +116,6 @@ impl Transaction<'_> {
         if !paused && rollout.paused {
             outcome.warnings.push(format!("{rollout_name} stays paused until `ebb resume {rollout_name}`"));
         }
-        step_mut(&mut rollout, name).holds_cluster = false;
         self.save_rollout(rollout);
         Ok(outcome)
     }
@@ -135,7 +140,7 @@ impl Transaction<'_> {
     /// Takes the cluster out of its rollout, and cancels its running operation, whoever began that.
     pub(super) fn cancel_everything(&mut self, name: &str, asker: Asker) -> Result<Outcome> {
         let mut outcome = Outcome::default();
-        let Some(mut rollout) = self.objects().step_of(name).map(|(rollout, _)| rollout.clone()) else {
+        let Some((mut rollout, index)) = self.rollout_of(name) else {
             let cancelled = self.cancel(name, asker)?;
             let idle = || {
                 format!(
@@ -146,7 +151,7 @@ impl Transaction<'_> {
             return Ok(Outcome { clusters: Vec::from_iter(cancelled), ..outcome });
         };
         let rollout_name = rollout.name().to_owned();
-        let step = step_mut(&mut rollout, name);
+        let step = &mut rollout.steps[index];
         outcome.messages.extend(self.release(step, asker.by)?);
         if lookup::running_cluster(self.objects(), name).is_ok() {
             let stayed = self.stay_on_hosts(step, asker)?;
@@ -198,7 +203,8 @@ impl Transaction<'_> {
             return self.go_back(cluster, present, replace, asker).map(Some);
         }
         let Some(mut origin) = undoing_for(step, &cluster) else { return Ok(stayed) };
-        if let Some(kept) = ebb_plan::reconcile_origin(&mut origin, &cluster) {
+        let own_bounds = step.before.as_ref().and_then(|it| it.spec.autoscale);
+        if let Some(kept) = ebb_plan::reconcile_origin(&mut origin, &cluster, own_bounds) {
             warnings
                 .push(format!("{} keeps its present {kept}, which a later request depends on", step.cluster));
         }
@@ -233,6 +239,12 @@ impl Transaction<'_> {
         is_held.then(|| self.set_paused(&step.cluster, false, by)).transpose()
     }
 
+    /// The rollout that has yet to finish with the cluster, and the index of its step, which holds even once that closes.
+    fn rollout_of(&self, name: &str) -> Option<(Rollout, usize)> {
+        let (rollout, step) = self.objects().step_of(name)?;
+        Some((rollout.clone(), rollout.steps.iter().position(|it| std::ptr::eq(it, step))?))
+    }
+
     /// Edits the cluster's step, if it has one at this stage. Returns its rollout's name if that changed anything.
     fn edit_step(
         &mut self,
@@ -241,8 +253,8 @@ impl Transaction<'_> {
         edit: impl FnOnce(&mut RolloutStep),
     ) -> Option<String> {
         let (stored, _) = self.objects().step_of(name).filter(|(_, step)| step.stage == stage)?;
-        let mut rollout = stored.clone();
-        edit(step_mut(&mut rollout, name));
+        let (mut rollout, index) = self.rollout_of(name)?;
+        edit(&mut rollout.steps[index]);
         let edited = (rollout != *stored).then(|| rollout.name().to_owned())?;
         self.put_rollout(rollout);
         Some(edited)
@@ -313,9 +325,4 @@ impl Transaction<'_> {
             });
         }
     }
-}
-
-fn step_mut<'a>(rollout: &'a mut Rollout, cluster: &str) -> &'a mut RolloutStep {
-    let is_it = |step: &&mut RolloutStep| step.cluster == cluster && step.stage.is_open();
-    rollout.steps.iter_mut().find(is_it).expect("the cluster is part of it")
 }

@@ -192,7 +192,15 @@ impl Model {
     }
 
     pub fn command(&mut self, command: Command, dry_run: bool) -> Result<Outcome> {
-        match self.handle(Request::User { by: "ana".into(), dry_run, command })? {
+        let destroyed = match command.inner() {
+            Command::DeleteCluster { cluster, destroy_data: Some(_) } if !dry_run => Some(cluster.clone()),
+            _ => None,
+        };
+        let reply = self.handle(Request::User { by: "ana".into(), dry_run, command })?;
+        if let Some(name) = destroyed {
+            *self.database_of(&name) = ToyDatabase::default();
+        }
+        match reply {
             Reply::Outcome(outcome) => Ok(outcome),
             other => panic!("{other:?} is no outcome"),
         }
