@@ -6,7 +6,7 @@ use std::time::Duration;
 use ebb_api::words::{count, list};
 use ebb_api::{Harm, OPERATOR_POD};
 use ebb_protocol::admin::{Blockage, Hindrance, MemberView};
-use ebb_protocol::{MemberId, ShardId};
+use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::drain;
 use crate::names::name_members;
@@ -86,6 +86,8 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
         text = format!("{before}{command}{after}");
     }
     let is_awaited = |stray: &&MemberView| members.contains(&stray.spec.id) && !world.is_lost(stray);
+    let is_about_leavers = !concerned.is_empty() && concerned.iter().all(|it| it.stage.is_some());
+    let heirs = if is_about_leavers { absent_heirs(world) } else { Vec::new() };
     let help = match kind {
         Hindrance::Impasse | Hindrance::TooFewZones | Hindrance::Minority if restarting => None,
         // After a lost store, a host that is away has yet to show its volumes.
@@ -112,6 +114,14 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
         Hindrance::TooFewZones | Hindrance::Minority => {
             revive(world, &down).or_else(|| Some("ebb get hosts".into()))
         }
+        Hindrance::NoRoom if !heirs.is_empty() => {
+            let (shards, heirs_names) =
+                (count(shards.len(), "shard"), world.list(ids(heirs.iter().copied())));
+            text = format!(
+                "{shards}: the drain waits for {heirs_names} to be up, as too few zones have a live member that stays"
+            );
+            revive(world, &heirs)
+        }
         Hindrance::NoRoom => {
             text += "; raise volumeSize, add members or free disk space";
             revive(world, &down).or_else(|| Some(crate::disks::remedy(world)))
@@ -126,6 +136,12 @@ fn explain(world: &World, Blockage { kind, text, shards, members }: &Blockage) -
         _ => None,
     };
     Wait { text, members: members.clone(), shards: shards.clone(), help, harm: harm_of(*kind) }
+}
+
+/// The members that are down, if no drain could end without them however much room the others had.
+fn absent_heirs<'w, 'a>(world: &'w World<'a>) -> Vec<&'w Member<'a>> {
+    let live = BTreeSet::from_iter(world.staying().filter(|it| it.is_up()).map(Member::zone));
+    Vec::from_iter(world.staying().filter(|it| live.len() < COPIES && !live.contains(it.zone())))
 }
 
 /// The one command that gives up those of these members' hosts that are away.

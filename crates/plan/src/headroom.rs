@@ -117,12 +117,12 @@ pub fn is_a_shrink(world: &World, from: &Target, to: &Target) -> bool {
     to.members() < counted.map(|(_, count)| count).sum() || to.volume_size < from.volume_size
 }
 
-/// Holds a shrink that hasn't begun. It was accepted while the data was unmeasured, or smaller.
+/// Holds a shrink whose leavers aren't marked yet, whatever other removals are open. It was accepted while the data was
+/// unmeasured, or smaller.
 pub fn obstacle(world: &World, plan: &Membership) -> Option<String> {
     let origin = world.cluster.requests.origin.as_ref().filter(|_| is_required(world))?;
     let from = Target::new(&origin.spec, origin.layout.zones.clone(), BTreeSet::new());
-    let has_begun = world.members().any(|member| member.stage.is_some());
-    if has_begun || !is_a_shrink(world, &from, &Target::of(world)) {
+    if !is_a_shrink(world, &from, &Target::of(world)) {
         return None;
     }
     let loss = WorstLoss::of(world, plan)?;

@@ -136,17 +136,32 @@ impl<'a> Membership<'a> {
         plan
     }
 
-    /// Objects if a member would move to a host in maintenance. Such a host was called safe to stop for what it had
-    /// then, and may go off at any moment.
+    /// Objects if a member would move to a host in maintenance, or new members there would be too many to spare. Such a
+    /// host was called safe to stop for what it had then, and may go off at any moment.
     fn move_into_maintenance(&self, world: &World) -> Option<String> {
+        let mut hosts =
+            self.joiners.iter().map(|new| new.host).filter(|it| it.in_maintenance(world.now)).peekable();
+        hosts.peek()?;
         let retiring = self.leavers.iter().filter(|(_, cause)| **cause == Cause::HostRetiring);
         let zones = BTreeSet::from_iter(retiring.map(|(id, _)| world.members[id].zone()));
-        let mut hosts = self.joiners.iter().map(|new| new.host);
-        let host = hosts.find(|host| host.in_maintenance(world.now) && zones.contains(host.zone.as_str()))?;
+        let is_spared = self.can_spare_maintenance(world);
+        let host = hosts.find(|host| !is_spared || zones.contains(host.zone.as_str()))?;
         Some(format!(
             "a member would move to {}, so it waits until that host's maintenance ends",
             host.metadata.name
         ))
+    }
+
+    /// Whether every shard would have a copy, and the members their leases, once this is done and those hosts are off.
+    fn can_spare_maintenance(&self, world: &World) -> bool {
+        let kept =
+            world.members().filter(|it| self.keeps(it)).map(|it| (it.id, it.zone(), it.in_maintenance));
+        let new =
+            self.joiners.iter().map(|it| (it.id, it.host.zone.as_str(), it.host.in_maintenance(world.now)));
+        let members = Vec::from_iter(kept.chain(new));
+        let off = BTreeMap::from_iter(members.iter().filter(|(.., is_off)| *is_off).map(|it| (it.0, it.1)));
+        BTreeSet::from_iter(off.values()).len() < COPIES
+            && Weights::new(members.iter().map(|it| (it.0, it.1))).most(|id| !off.contains_key(&id))
     }
 
     /// A leaver loses its weight as it is excluded, so none is marked while that would stop the others.

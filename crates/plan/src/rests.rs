@@ -24,12 +24,14 @@ fn is_overdue(world: &World, member: &Member) -> bool {
     member.host.is_some_and(|host| host.is_overdue(world.now) && host.fault().is_none())
 }
 
-/// A leaver hands no shard to a member that rests, so its drain would otherwise never end.
+/// A leaver hands no shard to a member that rests, so its drain would otherwise never end. The rest stays off until the
+/// leaver is empty, since resuming it would hand the leaver those shards again.
 fn others_can_lead(world: &World) -> bool {
     let out = world.members().filter(|it| it.in_maintenance || is_overdue(world, it));
-    let leads =
-        |it: &Member| it.stage >= Some(Stage::Excluded) && it.view.is_some_and(|view| view.primaries > 0);
-    let holds_a_drain = world.observation.is_some_and(|it| it.bytes_left == 0) && world.members().any(leads);
+    let has_shards =
+        |it: &Member| it.stage >= Some(Stage::Excluded) && it.view.is_some_and(|view| view.replicas > 0);
+    let holds_a_drain =
+        world.observation.is_some_and(|it| it.bytes_left == 0) && world.members().any(has_shards);
     BTreeSet::from_iter(out.map(Member::zone)).len() < COPIES && !holds_a_drain
 }
 

@@ -180,7 +180,9 @@ fn coordinators(world: &World, seen: &Observation, plan: &Membership) -> Vec<Wai
             "down"
         };
         let wait = if has_no_heir(member) && !spare_zone {
-            let why = format!("no other member is up in zone {zone}, and there is no spare zone");
+            let has_leavers = world.members().any(|it| it.zone() == zone && it.id != member.id && it.is_up());
+            let others = if has_leavers { "member that stays" } else { "other member" };
+            let why = format!("no {others} is up in zone {zone}, and there is no spare zone");
             let in_zone =
                 world.members().filter(|other| other.zone() == zone && !other.is_up() && plan.keeps(other));
             let away = in_zone.filter(|other| other.down_for() >= blockers::RESTART);

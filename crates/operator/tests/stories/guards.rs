@@ -257,3 +257,34 @@ fn a_cluster_stays_on_a_retiring_host_until_its_turn() {
     model.converge();
     assert_eq!(model.members_where(|volume| volume.host == "a-1"), [].into());
 }
+
+#[test]
+fn a_growth_waits_if_it_would_need_hosts_that_may_be_switched_off() {
+    for (zones, waits) in [("a", false), ("abc", true)] {
+        let mut model = Model::with_zones("abc");
+        model.ask(apply("members: 3, coordinators: 3"));
+        model.converge();
+        let used = Vec::from_iter(model.members().into_iter().map(|it| model.host_of(it)));
+        let hosts = Vec::from_iter(model.core.objects().hosts.keys().cloned());
+        let empty = hosts.iter().filter(|it| !used.contains(it) && zones.contains(&it[..1]));
+        let empty = Vec::from_iter(empty.cloned());
+        used.into_iter().for_each(|host| drop(model.ask(Command::Cordon { host })));
+        model.ask(maintenance(&Vec::from_iter(empty.iter().map(String::as_str))));
+        model.ask(scale(6));
+        model.run_for(20);
+        assert_eq!(model.members().len(), if waits { 3 } else { 6 });
+        model.ask(Command::Maintenance { hosts: empty, duration: Duration::ZERO, run: None });
+        model.converge();
+    }
+}
+
+#[test]
+fn a_shrink_that_retires_a_host_is_judged_with_the_data_of_all_its_tenants() {
+    let mut model = Model::cluster("members: 15");
+    let other = ebb_api::Manifest::new("other", spec("members: 15"));
+    model.ask(Command::Apply { manifests: vec![other], if_generation: None });
+    let retire = Some(ebb_api::Retirement::Hosts(vec!["a-1".into()]));
+    let action = Action::Scale(Resize { members: Some(10), retire, ..Default::default() });
+    let command = Command::Each { clusters: Selection::Named(vec!["other".into()]), action };
+    assert!(ebb_orchestrator::clusters_to_observe(model.core.objects(), &command).contains(NAME));
+}

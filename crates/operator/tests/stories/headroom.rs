@@ -140,3 +140,17 @@ fn a_dry_run_shows_what_the_loss_of_zones_does_before_and_afterwards() {
         assert_eq!(preview.warnings.iter().any(|it| it.contains("will stop writes")), stops_writes);
     }
 }
+
+#[test]
+fn an_open_removal_lets_no_later_shrink_off() {
+    let mut model = cluster("members: 15, hold: 1h");
+    model.ask(scale(14));
+    model.run_until_stage(ebb_api::Stage::Drained);
+    model.frozen = model.voters();
+    model.step();
+    model.ask(scale(8));
+    model.frozen.clear();
+    model.run_for(5);
+    model.assert_waits_on("no headroom");
+    assert_eq!(model.reached(ebb_api::Stage::Marked).len(), 1);
+}
