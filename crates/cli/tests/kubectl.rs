@@ -365,7 +365,7 @@ fn only_a_whole_file_brings_the_guard_against_old_files_up_to_date() {
         ["apply --server-side -f db.yaml", "label cluster db team=x", "label cluster db team=x --overwrite"]
     {
         kubectl.ok(line);
-        let said = ebb.run_with_input("apply -f -", &document("db", old)).exited(3, line).stderr;
+        let said = ebb.run_with_input("apply -f -", document("db", old)).exited(3, line).stderr;
         assert!(said.contains("members 4 -> 3"), "{said}");
     }
 }
