@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::admin::{Blockage, Hindrance};
-use ebb_protocol::capacity::{LAST_DISK_BYTES, Limit, Purpose};
+use ebb_protocol::capacity::{LOG_RESERVE_BYTES, Limit, Purpose};
 use ebb_protocol::control::{Order, Room};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
@@ -87,8 +87,10 @@ impl Rooms {
 
         let mut changed = Vec::new();
         for (&id, presence) in &view.roster.members {
-            let has_run_out = presence.disk.is_some_and(|disk| disk.free < LAST_DISK_BYTES)
-                || presence.is_out_of_disk && !presence.has_room_for_logs();
+            // Its store would soon take no more values, since it keeps the rest to free itself.
+            let has_run_out = !presence.has_room_for_logs()
+                || presence.is_out_of_disk
+                    && presence.disk.is_some_and(|disk| disk.free < LOG_RESERVE_BYTES * 3 / 4);
             let is_out = can_fail_over && presence.is_up() && has_run_out;
             changed.extend((presence.is_out_of_disk != is_out).then_some(id));
         }

@@ -52,7 +52,7 @@ impl Command for Op {
         1
     }
 
-    fn may_add_data(&self) -> bool {
+    fn is_blind_write(&self) -> bool {
         true
     }
 

@@ -42,7 +42,7 @@ impl Command for Request {
         256
     }
 
-    fn may_add_data(&self) -> bool {
+    fn is_blind_write(&self) -> bool {
         self.is_write
     }
 

@@ -22,8 +22,8 @@ pub const LOG_RESERVE_BYTES: u64 = 128 << 20;
 const LOG_ROOM_PARTS: u64 = 16;
 /// What a member's log may take under writes however little room there is: three whole segments, and their mirrors.
 pub const LEAST_LOG_BYTES: u64 = 48 << 20;
-/// A member's log grows by a segment at a time, so with less than this its next sync may hang.
-pub const LAST_DISK_BYTES: u64 = 8 << 20;
+/// What a member's logs may keep for backups however little room there is.
+const LEAST_KEPT_BYTES: u64 = 8 << 20;
 
 /// The limits, in percent of a capacity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,7 +125,7 @@ impl DiskSpace {
     pub fn logs_without_room(&self, logs: impl IntoIterator<Item = (u64, ShardId)>) -> Vec<ShardId> {
         let mut logs = Vec::from_iter(logs);
         logs.sort_unstable();
-        let (room, mut kept) = ((self.spare() / 2).max(LAST_DISK_BYTES), 0);
+        let (room, mut kept) = ((self.spare() / 2).max(LEAST_KEPT_BYTES), 0);
         let has_room = |(bytes, _): &(u64, _)| {
             kept += bytes;
             kept <= room

@@ -27,6 +27,10 @@ impl<V> KeyMap<V> {
         self.first.iter().map(|(key, _)| key).chain(self.others.keys())
     }
 
+    pub fn pairs(&self) -> impl Iterator<Item = (&Bytes, &V)> {
+        self.first.iter().map(|(key, value)| (key, value)).chain(&self.others)
+    }
+
     pub fn into_pairs(self) -> impl Iterator<Item = (Bytes, V)> {
         self.first.into_iter().chain(self.others)
     }

@@ -90,6 +90,12 @@ pub trait DedupRecords: Keys {
     ) -> Result<(), ReadError>;
     /// Whether a numbered request that is [`Recall::Due`] may follow those of other gateways. `serial` is a new one.
     fn pass_fence(&mut self, stamp: &Stamp, copy: Serials, serial: u64) -> Result<(), Fenced>;
+    /// The size of the values and tokens that the operation has written, with their keys. Deletions count for nothing.
+    fn written_bytes(&self) -> usize;
+    /// The part of that by which it has made values larger. One that shrinks doesn't make up for another.
+    fn growth(&mut self) -> Result<usize, ReadError>;
+    /// See [`crate::store::Store::has_room`].
+    fn has_room(&self, bytes: usize) -> bool;
     /// Takes back all that the operation has written to keys and tokens.
     fn discard(&mut self);
 }

@@ -180,6 +180,18 @@ pub enum SalvageProgress<Copy> {
     Impossible,
 }
 
+/// Who asks [`Store::has_room`]. Each is given more than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Taker {
+    Primary,
+    Follower,
+    /// It has waited long enough, and takes what fits at all.
+    OverdueFollower,
+}
+
+/// A write of this size needs no more room than the log keeps for deletions.
+pub const SMALL_WRITE_BYTES: usize = 4 << 10;
+
 /// Counts a process's syncs, from 1.
 pub type SyncId = u64;
 
@@ -203,6 +215,9 @@ pub trait Store {
     /// Unlike other calls, one that makes up for many missed splits may wait for the disk.
     fn split(&mut self, sharding: Sharding);
 
+    /// Whether values of this size would leave the disk the room that it needs to free itself. If not, the store frees what
+    /// it can, and asks for [`Self::maintain`] meanwhile. Deletions need not ask.
+    fn has_room(&self, shard: ShardId, bytes: usize, taker: Taker) -> bool;
     /// Adds consecutive entries, in place of any at or after the first one's index, which is above
     /// `committed` and at most one past the log's end.
     fn append(&mut self, shard: ShardId, entries: &[Entry]);

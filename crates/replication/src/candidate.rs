@@ -11,7 +11,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{EntryId, LogShape, Position};
 use ebb_protocol::map::{ActiveEpoch, Forced, Proposal, Replica, ShardRecord};
 use ebb_protocol::recovery::{self, Decision};
-use ebb_protocol::store::{Store, SyncId};
+use ebb_protocol::store::{Store, SyncId, Taker};
 use ebb_protocol::{BootId, EpochNumber, MemberId, ShardId, Time};
 
 use crate::local::{Local, Term};
@@ -131,6 +131,13 @@ impl Candidate {
             Answer::OtherFetched { member, previous, entries } if self.relays.get(&member) == Some(&from) => {
                 self.receive(local, member, boot, Answer::Fetched { previous, entries });
             }
+            // They are asked for again. In the log they would hold up the manifests that free the disk.
+            Answer::Fetched { entries, .. }
+                if !local.store.has_room(
+                    self.term.shard,
+                    entries.iter().map(|it| it.size()).sum(),
+                    Taker::OverdueFollower,
+                ) => {}
             Answer::Fetched { previous, entries } if self.source == Some(from) => {
                 let before = local.log(self.term.shard).last();
                 let is_adopted = local.adopt(self.term, previous, &entries);

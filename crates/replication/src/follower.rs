@@ -1,13 +1,16 @@
 //! A replica or learner taking a primary's log.
+//!
+//! A follower whose disk is short of room turns values away, as if they had been lost, and the primary sends them again.
 
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Entry, EntryId, LogShape, Position};
 use ebb_protocol::read_back::Exclusion;
-use ebb_protocol::store::Store;
-use ebb_protocol::{EpochNumber, MemberId};
+use ebb_protocol::store::{SMALL_WRITE_BYTES, Store, Taker};
+use ebb_protocol::{EpochNumber, MemberId, Time};
 
 use crate::local::{Durable, Local, Term};
 use crate::message::{Ack, Answer, Append};
+use crate::timing;
 
 /// The last entry that came from a primary. It outlasts the follower's role, since a primary may succeed itself.
 #[derive(Clone, Copy, Default)]
@@ -25,14 +28,48 @@ pub(crate) struct Follower {
     syncing: (u64, bool),
     ack: Ack,
     owes_ack: bool,
+    brake: Brake,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Brake {
+    #[default]
+    Off,
+    /// Entries have been turned away since then.
+    On(Time),
+    /// Until then it takes what was overdue.
+    Yields(Time),
 }
 
 impl Follower {
     pub fn new(term: Term, primary: MemberId) -> Self {
-        Self { term, primary, matched: 0, syncing: (0, false), ack: Ack::default(), owes_ack: false }
+        let (ack, brake) = Default::default();
+        Self { term, primary, matched: 0, syncing: (0, false), ack, owes_ack: false, brake }
     }
 
-    pub fn append<S: Store, R>(&mut self, local: &mut Local<S, R>, taken: &mut Taken, append: Append) {
+    /// Deletions queue behind what is turned away, so nothing waits for long if it fits at all.
+    fn has_room<S: Store, R>(&mut self, local: &Local<S, R>, entries: &[Entry]) -> bool {
+        let taker = match self.brake {
+            Brake::On(since) if local.since(since) >= timing::LONGEST_BRAKE => Taker::OverdueFollower,
+            Brake::Yields(until) if local.now < until => Taker::OverdueFollower,
+            _ => Taker::Follower,
+        };
+        let is_bulk = |entry: &Entry| {
+            !local.log(self.term.shard).contains(entry.position)
+                && (entry.size() > SMALL_WRITE_BYTES || entry.effects().any(|effect| effect.value.is_some()))
+        };
+        let has_room = local.store.has_room(self.term.shard, entries.iter().map(Entry::size).sum(), taker)
+            || !entries.iter().any(is_bulk);
+        self.brake = match (self.brake, has_room, taker) {
+            (Brake::On(_), true, Taker::OverdueFollower) => Brake::Yields(local.now + timing::RESEND),
+            (Brake::Yields(_), true, Taker::OverdueFollower) | (Brake::On(_), false, _) => self.brake,
+            (_, true, _) => Brake::Off,
+            (_, false, _) => Brake::On(local.now),
+        };
+        has_room
+    }
+
+    pub fn append<S: Store, R>(&mut self, local: &mut Local<S, R>, taken: &mut Taken, mut append: Append) {
         let shard = self.term.shard;
         if taken.leads_since != append.leads_since {
             *taken = Taken { leads_since: append.leads_since, ..Taken::default() };
@@ -43,6 +80,15 @@ impl Follower {
             local.store.start_log(shard, append.previous);
         }
         let checksum = append.entries.first().map_or(append.checksum, Entry::previous);
+        if matches!(self.brake, Brake::On(_)) && append.previous.index > local.log(shard).last().index {
+            // A gap would have the entries sent again at once. Nothing after `taken` is committed, so reads can go on.
+            if taken.last.position == local.log(shard).last() && append.round > self.ack.round {
+                (self.ack.round, self.owes_ack) = (append.round, true);
+            }
+            return;
+        } else if !append.entries.is_empty() && !self.has_room(local, &append.entries) {
+            (append.entries, append.checksum) = (Vec::new(), checksum);
+        }
         let mut previous = EntryId { position: append.previous, checksum };
         if previous == taken.last && self.matched > 0 {
             // That saves hashing its own entry.

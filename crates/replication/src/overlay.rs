@@ -12,7 +12,7 @@ use ebb_protocol::log::Effect;
 use ebb_protocol::map::Epoch;
 use ebb_protocol::operation::{self, DedupRecord, Fenced, Keys, Recall, Serials, Stamp, TOO_FEW_ZONES, Turn};
 use ebb_protocol::slots::rank_of;
-use ebb_protocol::store::{KeyPage, ReadError, Store};
+use ebb_protocol::store::{KeyPage, ReadError, Store, Taker};
 use ebb_protocol::token::Token;
 use ebb_protocol::value::{Header, Metadata, Part, Span, Value};
 use ebb_protocol::{ShardId, Time};
@@ -77,6 +77,11 @@ impl Overlay {
         while self.made.pop_front_if(|(index, _)| *index <= committed).is_some() {}
         self.keys.release(committed);
     }
+}
+
+/// About what a key takes in a table. Even an empty one with an empty value takes room.
+fn row_bytes(key: &[u8], value_bytes: usize) -> usize {
+    16 + key.len() + value_bytes
 }
 
 /// One operation's view of a shard. It collects what the operation wrote and what it depends on.
@@ -222,6 +227,10 @@ impl<'a, S: Store, R> View<'a, S, R> {
         ReadError::Damaged { shard: self.shard, cause: reason.into() }
     }
 
+    fn token_bytes(&self) -> usize {
+        self.token_rows.values().filter_map(|row| Some(row_bytes(&row.key, row.value.as_ref()?.size()))).sum()
+    }
+
     fn last_index(&self) -> u64 {
         self.local.store.state(self.shard).log.last().index
     }
@@ -255,6 +264,29 @@ impl<S: Store, R> operation::DedupRecords for View<'_, S, R> {
     fn pass_fence(&mut self, stamp: &Stamp, copy: Serials, serial: u64) -> Result<(), Fenced> {
         self.has_met_fence = true;
         self.overlay.fences.pass(stamp, copy, serial, self.local.now)
+    }
+
+    fn written_bytes(&self) -> usize {
+        let values =
+            self.writes.pairs().filter_map(|(key, value)| Some(row_bytes(key, value.as_ref()?.size())));
+        values.sum::<usize>() + self.token_bytes()
+    }
+
+    fn growth(&mut self) -> Result<usize, ReadError> {
+        let (writes, mut growth) = (std::mem::take(&mut self.writes), Ok(self.token_bytes()));
+        for (key, value) in writes.pairs().filter_map(|(key, value)| Some((key, value.as_ref()?))) {
+            // The loop goes on after a miss, so that all the old values are read at once.
+            let old = self.look_up_part(key, S::metadata, Value::metadata, |metadata| metadata.header);
+            let before = old.map(|old| old.map_or(0, |old| row_bytes(key, old.size)));
+            let more = before.map(|before| row_bytes(key, value.size()).saturating_sub(before));
+            growth = growth.and_then(|sum| Ok(sum + more?));
+        }
+        self.writes = writes;
+        growth
+    }
+
+    fn has_room(&self, bytes: usize) -> bool {
+        self.local.store.has_room(self.shard, bytes, Taker::Primary)
     }
 
     fn discard(&mut self) {

@@ -11,6 +11,8 @@ pub const RESEND: Duration = Duration::from_millis(200);
 /// The longer an acknowledgement has been owed, the less often it is asked for, down to this. Otherwise a slow disk
 /// under many members would cost them all their processor time too.
 pub const SLOWEST_RESEND: Duration = Duration::from_secs(2);
+/// How long a follower turns entries away for want of room, if they fit at all.
+pub const LONGEST_BRAKE: Duration = Duration::from_millis(600);
 /// A replica that answers nothing for this long is reported.
 pub const SILENCE: Duration = ebb_protocol::control::STALL;
 /// How long a request waits for its shard to have a primary.

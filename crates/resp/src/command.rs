@@ -110,7 +110,7 @@ impl Command {
         }
     }
 
-    /// A new deadline does, since the value is written again with it.
+    /// Whether it may do more than delete keys and shorten collections.
     pub fn may_add_data(&self) -> bool {
         match self {
             Self::Del(_) | Self::GetDel(_) | Self::DelIfEq(..) => false,
@@ -119,9 +119,8 @@ impl Command {
         }
     }
 
-    /// Whether only a run can tell if it adds data.
-    pub fn is_judged_by_effects(&self) -> bool {
-        matches!(self, Self::Collection(_) | Self::Script(_)) && self.may_add_data()
+    pub fn is_blind_write(&self) -> bool {
+        matches!(self, Self::Set { condition: Condition::Always, returns_old: false, .. } | Self::MSet(_))
     }
 
     /// The zeros that it may write, beyond all that it carries and reads.

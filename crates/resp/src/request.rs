@@ -104,6 +104,20 @@ impl Request {
         }
     }
 
+    /// A `GET`, likewise.
+    pub fn get(key: Bytes) -> Self {
+        let (slot, bytes, get) = (slot_of(&key), key.len(), Command::Get(key));
+        Self {
+            name: "get",
+            slot,
+            protocol: Protocol::Resp2,
+            bytes,
+            work: Work::One(get.into()),
+            seed: 0,
+            spending: Cell::default(),
+        }
+    }
+
     /// An `EVAL` with at least one key, for the simulator.
     pub fn eval(source: Bytes, keys: Vec<Bytes>, arguments: Vec<Bytes>) -> Self {
         let (slot, bytes) = (slot_of(&keys[0]), source.len());
@@ -200,46 +214,14 @@ impl Request {
         }
     }
 
-    /// Whether it may write anything other than deletions.
-    pub fn may_add_data(&self) -> bool {
-        self.has_token() || self.calls().iter().any(|call| call.command.may_add_data())
+    /// Whether it is one command that writes the values which it carries, and reads none.
+    pub fn is_blind_write(&self) -> bool {
+        matches!(&self.work, Work::One(Call { once: None, command }) if command.is_blind_write())
     }
 
     pub fn has_token(&self) -> bool {
         matches!(self.work, Work::Transaction(Some(_), ..))
             || self.calls().iter().any(|call| call.once.is_some())
-    }
-
-    /// Whether only a run can tell if it adds data.
-    pub fn is_judged_by_effects(&self) -> bool {
-        self.calls().iter().any(|call| call.command.is_judged_by_effects())
-    }
-
-    /// As [`Self::may_add_data`], but leaving out what has run before under its token, or would only shrink values.
-    pub fn needs_room(&self, keys: &mut dyn Keys) -> Result<bool, ReadError> {
-        if self.is_judged_by_effects() {
-            // One that meets a limit writes nothing.
-            let mut adds_data = false;
-            Draft::run(keys, (self.seed, &self.spending), |keys| {
-                self.run_calls(keys)?;
-                adds_data = keys.adds_data()?;
-                Err(Stop::Error(Reply::Null))
-            })?;
-            return Ok(adds_data);
-        }
-        let mut is_needed = true;
-        // For its limit on reads.
-        Draft::run(keys, (self.seed, &self.spending), |keys| {
-            is_needed = match &self.work {
-                Work::Transaction(Some(once), ..) => keys.token(&once.token)?.is_none(),
-                _ => self.calls().iter().try_fold(false, |is_needed, call| match &call.once {
-                    Some(once) if !is_needed => keys.token(&once.token).map(|kept| kept.is_none()),
-                    _ => Ok(is_needed || call.command.may_add_data()),
-                })?,
-            };
-            Ok(Reply::Null)
-        })?;
-        Ok(is_needed)
     }
 
     /// The reply that makes its client start again from `WATCH`, if it is a transaction with watched keys.

@@ -20,7 +20,7 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
     KeyPage, PendingRead, Place, ReadError, ReplicaState, ReplicaUsage, RowPage, SalvageProgress, Store,
-    SyncId,
+    SyncId, Taker,
 };
 use ebb_protocol::value::Value;
 use ebb_protocol::{BootId, DiskId, ShardId};
@@ -233,6 +233,8 @@ impl MemoryDisk {
 pub struct MemoryStore {
     /// Each replica that this process has set aside, by the end of its log.
     pub set_aside: Vec<(ShardId, Position)>,
+    /// These are told that the disk has no room.
+    pub lacks_room_for: Vec<Taker>,
     durable: MemoryDisk,
     visible: MemoryDisk,
     unsynced: VecDeque<(SyncId, ShardId, Change)>,
@@ -273,6 +275,7 @@ impl MemoryStore {
             unsynced: VecDeque::new(),
             high_water,
             set_aside: Vec::new(),
+            lacks_room_for: Vec::new(),
             released: BTreeSet::new(),
             capped: BTreeSet::new(),
             held_files: BTreeSet::new(),
@@ -405,6 +408,10 @@ impl Store for MemoryStore {
 
     fn split(&mut self, sharding: Sharding) {
         self.change(ShardId::default(), Change::Split(sharding));
+    }
+
+    fn has_room(&self, _: ShardId, _: usize, taker: Taker) -> bool {
+        !self.lacks_room_for.contains(&taker)
     }
 
     fn append(&mut self, shard: ShardId, entries: &[Entry]) {

@@ -64,6 +64,17 @@ impl Writer {
             rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::KEEP_SIZE, self.length, RESERVE);
     }
 
+    /// Gives back what a torn frame, or the file's earlier use, has left far beyond its frames.
+    pub fn shorten(&mut self) -> io::Result<()> {
+        let length = self.length.min(self.tail.end + MAX_GROWTH);
+        if length < self.length {
+            self.file.set_len(length)?;
+            self.length = length;
+            self.reserve();
+        }
+        Ok(())
+    }
+
     pub fn file(&self) -> &File {
         &self.file
     }

@@ -1,7 +1,7 @@
 //! When a gateway's request may start.
 //!
 //! It starts at once, unless it needs something from the disk, too many bytes are under way, or there are
-//! too many answers to send. Then it waits, and so do its link's later requests on that slot. Other slots pass it,
+//! too many answers to send, or the disk has no room for what it writes. Then it waits, and so do its link's later requests on that slot. Other slots pass it,
 //! since one link carries many clients.
 //!
 //! Only its gateway knows whether a request is still awaited. So one that has waited for [`HOLD`] is given back before it
@@ -17,7 +17,7 @@ use std::time::Duration;
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
 use ebb_protocol::operation::{HOLD, Outcome, Serials};
 use ebb_protocol::slots::SLOTS;
-use ebb_protocol::store::PendingRead;
+use ebb_protocol::store::{PendingRead, Taker};
 use ebb_protocol::{ShardId, Time};
 use ebb_replication::{Cookie, Deferred, Node};
 use ebb_resp::Spending;
@@ -41,6 +41,11 @@ const SMALL_REQUEST_BYTES: usize = 16 << 10;
 /// How often both are halved for writes, when flushes or compactions are as far behind as they may get. Slower syncs alone
 /// would not slow writers who have megabytes on the way.
 const BUSY_HALVINGS: f64 = 12.0;
+/// Past this many bytes of started writes to full shards, only deletions run there. A follower that is short of room must
+/// take all that its primaries have logged.
+const FULL_BUSY_BYTES: usize = 8 << 20;
+/// A write that makes more than it carries must fit in [`MOST_BYTES`], unless it makes so little, or others hold under four times that.
+const FREE_MADE_BYTES: usize = 2 << 20;
 /// The limit for a link's waiting requests, and again for its unsent answers.
 const LINK_BYTES: usize = 8 << 20;
 /// Links are many, so past this many in all of them no large request is read.
@@ -73,8 +78,10 @@ pub(super) struct Admission<C> {
     pub unread_for: Duration,
     started: Slab<Started>,
     started_bytes: usize,
-    /// The part of `started_bytes` that is values read.
+    /// The part of `started_bytes` that is values read or made.
     read_bytes: usize,
+    /// The part that is writes to full shards.
+    full_bytes: usize,
     started_bytes_of: FxHashMap<Option<ShardId>, usize>,
     links: FxHashMap<LinkId, Link>,
     /// The oldest request that waits for room for its reply: when it came to its gateway, and how much it wants.
@@ -109,6 +116,8 @@ struct Waiting<C> {
     earlier_reads: Vec<PendingRead>,
     /// The size of its reply, if there was no room for that.
     wanted_room: usize,
+    /// What it would have logged, if there was no room for that.
+    wanted_disk: usize,
     /// When the request reached the socket.
     arrived: Time,
     /// Its wait for the disk counts from then, or from the end of a wait for room.
@@ -121,6 +130,7 @@ struct Started {
     shard: Option<ShardId>,
     bytes: usize,
     read_bytes: usize,
+    full_bytes: usize,
     may_write: Option<bool>,
     arrived: Time,
     reads_from: Time,
@@ -147,6 +157,7 @@ impl<C> Default for Admission<C> {
             started,
             started_bytes,
             read_bytes: 0,
+            full_bytes: 0,
             started_bytes_of,
             links,
             lines,
@@ -184,6 +195,7 @@ impl<C: Command> Admission<C> {
             reads: Vec::new(),
             earlier_reads: Vec::new(),
             wanted_room: 0,
+            wanted_disk: 0,
             arrived,
             reads_from: arrived,
         };
@@ -210,8 +222,11 @@ impl<C: Command> Admission<C> {
 
     /// Puts the requests that the node hands back at the heads of their lines.
     pub fn take_back<S: MemberStore>(&mut self, node: &mut Node<S, Forwarded<C>>) {
-        for Deferred { cookie, operation: Forwarded { stamp, command, wanted_room, .. }, reads } in
-            node.take_deferred().into_iter().rev()
+        for Deferred {
+            cookie,
+            operation: Forwarded { stamp, command, wanted_room, wanted_disk, .. },
+            reads,
+        } in node.take_deferred().into_iter().rev()
         {
             let started = self.end(cookie);
             let Started { link, id, arrived, reads_from, age, reads: earlier, earlier_reads, .. } = started;
@@ -228,19 +243,20 @@ impl<C: Command> Admission<C> {
                 earlier_reads,
                 // It keeps its turn while it reads its values again.
                 wanted_room: if lacks_room { wanted_room.get() } else { started.wanted_room },
+                wanted_disk: wanted_disk.get(),
                 arrived,
                 reads_from,
             };
             let kept_bytes: usize = request.earlier_reads.iter().map(|read| read.held_bytes()).sum();
             // If it waits for room, they take as much memory as its reply would.
-            if lacks_room || kept_bytes > KEPT_READ_BYTES {
+            let drops_reads = lacks_room || request.wanted_disk > 0 && !self.may_keep_reads(&request);
+            if drops_reads || kept_bytes > KEPT_READ_BYTES {
                 (request.reads, request.earlier_reads) = Default::default();
-                let holds_too_much = kept_bytes > KEPT_READ_BYTES && !lacks_room;
-                request.update_spending(if holds_too_much {
-                    Spending::restarted
-                } else {
-                    Spending::forgiven
-                });
+            }
+            if lacks_room || request.wanted_disk > 0 {
+                request.update_spending(Spending::forgiven);
+            } else if kept_bytes > KEPT_READ_BYTES {
+                request.update_spending(Spending::restarted);
             }
             let Some(open) = self.links.get_mut(&link) else { continue };
             open.waiting_bytes += request.bytes();
@@ -252,9 +268,16 @@ impl<C: Command> Admission<C> {
         }
     }
 
+    /// Writes that wait for room keep a few values between them. One that had to read its value again would miss each turn.
+    fn may_keep_reads(&self, request: &Waiting<C>) -> bool {
+        let others = self.lines.values().filter_map(VecDeque::front).filter(|first| first.wanted_disk > 0);
+        request.held_bytes() == 0 || others.map(Waiting::held_bytes).sum::<usize>() < BUSY_BYTES
+    }
+
     fn end(&mut self, cookie: Cookie) -> Started {
         let started = self.started.remove(cookie as usize);
         self.read_bytes -= started.read_bytes;
+        self.full_bytes -= started.full_bytes;
         self.started_bytes -= started.bytes;
         *self.started_bytes_of.get_mut(&started.shard).expect("it was counted") -= started.bytes;
         started
@@ -278,6 +301,17 @@ impl<C: Command> Admission<C> {
         let older = self.first_for_room.filter(|(began, _)| *began < request.began());
         let taken = (self.unsent_bytes + self.read_bytes).max(older.map_or(0, |(_, wanted)| wanted));
         UNSENT_BYTES.saturating_sub(taken).max(FREE_REPLY_BYTES)
+    }
+
+    /// How much a request that carries `bytes` may log if it starts now.
+    fn write_room(&self, bytes: usize, is_shard_full: bool) -> usize {
+        if is_shard_full && self.full_bytes >= FULL_BUSY_BYTES {
+            0
+        } else if self.read_bytes < 4 * FREE_MADE_BYTES {
+            usize::MAX
+        } else {
+            bytes + MOST_BYTES.saturating_sub(self.read_bytes).max(FREE_MADE_BYTES)
+        }
     }
 
     fn is_backed_up(&self, link: LinkId) -> bool {
@@ -349,7 +383,14 @@ impl<C: Command> Admission<C> {
                 && self.read_bytes < MOST_BYTES
                 && (self.started_bytes < MOST_BYTES || request.bytes() <= SMALL_REQUEST_BYTES)
         };
+        let has_disk = || {
+            node.routing().shard_of(stamp.slot).filter(|shard| node.may_serve(*shard)).is_none_or(|shard| {
+                request.wanted_disk <= self.write_room(request.bytes(), self.rooms.is_full(shard))
+                    && node.store().has_room(shard, request.wanted_disk, Taker::Primary)
+            })
+        };
         (!request.awaits_disk() || request.is_overdue(node.now()))
+            && (request.wanted_disk == 0 || has_disk())
             && !self.is_backed_up(link)
             && (!request.awaits_room() || request.wanted_room <= self.reply_room(request))
             && (self.started_bytes < busy_bytes || has_share())
@@ -364,6 +405,12 @@ impl<C: Command> Admission<C> {
         command.iter_mut().for_each(|command| command.seed(stamp.session.id ^ id.request));
         let (may_write, queued) = (command.as_ref().map(C::may_write), node.now().saturating_sub(arrived));
         let arrival = stamp.turn.unwrap_or_default().serials.arrived;
+        let shard = node.routing().shard_of(stamp.slot);
+        let writes_to_full_shard =
+            may_write == Some(true) && shard.is_some_and(|shard| self.rooms.is_full(shard));
+        // A wait for room counts as a slow disk. Its gateway would take a queue for an overload, and refuse writes that make room.
+        let shown_queue =
+            if writes_to_full_shard || request.wanted_disk > 0 { Duration::ZERO } else { queued };
         let is_plain_read = request.reads.is_empty() && stamp.turn.is_none() && may_write == Some(false);
         if awaits_disk
             || is_plain_read && queued >= HOLD && request.wanted_room == 0
@@ -383,23 +430,24 @@ impl<C: Command> Admission<C> {
                     Unfinished { reads, spending, kept_until: node.now() + HOLD },
                 );
             }
-            return self.give(link, id, arrival, queued, Verdict::Late);
+            return self.give(link, id, arrival, shown_queue, Verdict::Late);
         }
-        let shard = node.routing().shard_of(stamp.slot);
-        let adding = command.as_ref().filter(|command| command.may_add_data());
-        let lacks_room = shard.zip(adding).is_some_and(|(shard, command)| {
-            self.rooms.refuses(shard, stamp.slot, command.bytes()) && node.may_serve(shard)
-        });
-        if lacks_room && !may_have_run(&stamp, adding) && !adding.is_some_and(C::is_judged_by_effects) {
+        let slot_room = shard.and_then(|shard| self.rooms.of_slot(shard, stamp.slot));
+        if let (Some(room), Some(command)) = (&slot_room, &command)
+            && command.is_blind_write()
+            && !room.holds(command.bytes())
+            && shard.is_some_and(|shard| node.may_serve(shard))
+            && !may_have_run(&stamp, Some(command))
+        {
             self.meter.note(shard, &Outcome::NoRoom, Some(true), Time::ZERO, Time::ZERO, 0);
             return self.give(link, id, 0, queued, Verdict::NoRoom);
         }
-        let is_shard_full = shard.is_some_and(|shard| self.rooms.is_full(shard));
         let forwarded = Forwarded {
             stamp,
             command,
-            lacks_room,
-            is_shard_full,
+            slot_room,
+            write_room: self.write_room(bytes, writes_to_full_shard),
+            wanted_disk: 0.into(),
             clock: self.clock.clone(),
             reply_room,
             wanted_room: 0.into(),
@@ -408,6 +456,7 @@ impl<C: Command> Admission<C> {
         let cookie = place.key();
         let read_bytes = node.request(cookie as Cookie, forwarded);
         let bytes = bytes + read_bytes;
+        let full_bytes = if writes_to_full_shard { bytes } else { 0 };
         let age = Duration::from_micros(age_micros.into());
         place.insert(Started {
             reads: request.reads,
@@ -417,15 +466,17 @@ impl<C: Command> Admission<C> {
             shard,
             bytes,
             read_bytes,
+            full_bytes,
             may_write,
             arrived,
             reads_from,
             wanted_room: request.wanted_room,
             arrival,
-            queued,
+            queued: shown_queue,
             age,
         });
         self.read_bytes += read_bytes;
+        self.full_bytes += full_bytes;
         self.started_bytes += bytes;
         *self.started_bytes_of.entry(shard).or_default() += bytes;
         self.take_back(node);
@@ -476,6 +527,10 @@ impl<C: Command> Waiting<C> {
 
     fn update_spending(&self, change: impl FnOnce(Spending) -> Spending) {
         self.forward.operation.as_ref().and_then(C::spending).inspect(|spending| spending.update(change));
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.reads.iter().chain(&self.earlier_reads).map(|read| read.held_bytes()).sum()
     }
 
     fn awaits_room(&self) -> bool {

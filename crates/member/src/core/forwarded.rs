@@ -1,5 +1,8 @@
 //! A gateway's request as a shard runs it: once, in its lifetime, and after the request that it must follow.
 //!
+//! A write is judged after its run, by the entry that it would log. A full shard refuses it if that makes any value larger.
+//! If the disk has no room for it just now, the run is dropped, and made again when there is.
+//!
 //! A full shard must not store a value that `GETDEL` takes out a second time, as a deduplication record. So there a
 //! request with a long reply takes two steps. The first changes nothing and gives the gateway the reply, as a
 //! *preview*. The second takes effect if the reply is still the same, and its dedup record has only a digest. Any shard
@@ -23,6 +26,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::clock::Clock;
 use super::footprint::Footprint;
+use super::room::SlotRoom;
 
 /// More than any one value.
 const HUGE_REPLY_BYTES: usize = ebb_protocol::slots::MAX_VALUE_BYTES + (1 << 20);
@@ -33,8 +37,8 @@ const MOST_MISMATCHES: u64 = 0b11;
 pub trait Command: Operation {
     /// About how much memory it holds.
     fn bytes(&self) -> usize;
-    /// Whether it may write anything other than deletions.
-    fn may_add_data(&self) -> bool;
+    /// Whether it writes what it carries without reading the old values. A full shard refuses it without a run.
+    fn is_blind_write(&self) -> bool;
     /// Whether it keeps to the limits that its gateway should have checked. It may correct what that has only estimated.
     fn vet(&mut self) -> bool {
         true
@@ -44,14 +48,6 @@ pub trait Command: Operation {
     /// Whether its client has named it with `ONCE`, so that it may have run before through another gateway.
     fn has_token(&self) -> bool {
         false
-    }
-    /// Whether only [`Self::needs_room`] can tell if it adds data.
-    fn is_judged_by_effects(&self) -> bool {
-        false
-    }
-    /// Whether one that may add data would do so now, and not just get its first reply again.
-    fn needs_room(&self, _keys: &mut dyn Keys) -> Result<bool, ReadError> {
-        Ok(true)
     }
     /// Encodes a reply as the client is to get it.
     fn encode(&self, reply: Self::Reply) -> Bytes;
@@ -74,8 +70,8 @@ impl Command for ebb_resp::Request {
         self.bytes()
     }
 
-    fn may_add_data(&self) -> bool {
-        self.may_add_data()
+    fn is_blind_write(&self) -> bool {
+        self.is_blind_write()
     }
 
     fn vet(&mut self) -> bool {
@@ -88,14 +84,6 @@ impl Command for ebb_resp::Request {
 
     fn has_token(&self) -> bool {
         self.has_token()
-    }
-
-    fn is_judged_by_effects(&self) -> bool {
-        self.is_judged_by_effects()
-    }
-
-    fn needs_room(&self, keys: &mut dyn Keys) -> Result<bool, ReadError> {
-        self.needs_room(keys)
     }
 
     fn encode(&self, reply: Reply) -> Bytes {
@@ -125,8 +113,12 @@ impl Command for ebb_resp::Request {
 pub struct Forwarded<C> {
     pub(super) stamp: Stamp,
     pub(super) command: Option<C>,
-    pub(super) lacks_room: bool,
-    pub(super) is_shard_full: bool,
+    /// Only if the shard is full.
+    pub(super) slot_room: Option<SlotRoom>,
+    /// If it would log more than this, or more than the disk has room for, it is handed back like one with a long reply.
+    pub(super) write_room: usize,
+    /// What such a request would have logged.
+    pub(super) wanted_disk: Cell<usize>,
     pub(super) clock: Clock,
     /// If the reply is longer than this, the request has no effect, and is handed back as if it needed the disk.
     pub(super) reply_room: usize,
@@ -211,9 +203,14 @@ impl<C: Command> Forwarded<C> {
         }
         let (mut dedup_record, footprint) =
             outcome(shard)?.map(|run| (run.dedup_record, run.footprint)).unzip();
+        let growth = self.growth(shard)?;
+        if self.slot_room.as_ref().is_some_and(|room| !room.holds(growth)) {
+            shard.discard();
+            dedup_record = Some(DedupRecord::NoRoom);
+        }
         if let Some(turn) = turn
             && let Some(whole @ DedupRecord::Reply(reply)) = &dedup_record
-            && (self.is_shard_full && whole.is_bulky()
+            && (self.is_shard_full() && whole.is_bulky()
                 || reply.len() > if turn.wants_preview { SMALL_REPLY_BYTES } else { HUGE_REPLY_BYTES })
         {
             match self.compare(turn.previewed, reply, footprint.flatten()) {
@@ -233,9 +230,46 @@ impl<C: Command> Forwarded<C> {
             return Ok(Verdict::NoRoom);
         }
         if let Some(turn) = turn {
+            self.charge(shard, dedup_record.as_ref())?;
             shard.keep(&self.stamp, turn, dedup_record.as_ref())?;
         }
+        if let Some(room) = self.slot_room.as_ref().filter(|_| dedup_record != Some(DedupRecord::NoRoom)) {
+            room.take(growth);
+        }
         Ok(dedup_record.map_or(Verdict::Done(Bytes::new()), verdict))
+    }
+
+    fn is_shard_full(&self) -> bool {
+        self.slot_room.is_some()
+    }
+
+    /// What its run has added to a full shard.
+    fn growth(&self, shard: &mut dyn DedupRecords) -> Result<usize, ReadError> {
+        match &self.command {
+            Some(command) if self.is_shard_full() && command.is_blind_write() => Ok(command.bytes()),
+            Some(_) if self.is_shard_full() => shard.growth(),
+            _ => Ok(0),
+        }
+    }
+
+    /// Holds the entry that its run has made to the room on the disk, and counts it as under way.
+    fn charge(
+        &self,
+        shard: &mut dyn DedupRecords,
+        dedup_record: Option<&DedupRecord>,
+    ) -> Result<(), ReadError> {
+        let kept_bytes = match dedup_record {
+            Some(whole @ DedupRecord::Reply(reply)) if whole.is_bulky() => reply.len(),
+            _ => 0,
+        };
+        let written = shard.written_bytes();
+        let bytes = written + kept_bytes;
+        if bytes > self.write_room || bytes > 0 && !shard.has_room(bytes) {
+            self.wanted_disk.set(bytes);
+            return Err(ReadError::Pending);
+        }
+        shard.note_made(written.saturating_sub(self.command.as_ref().map_or(0, C::bytes)));
+        Ok(())
     }
 
     fn compare(&self, previewed: Option<u64>, reply: &[u8], footprint: Option<u64>) -> Comparison {
@@ -243,7 +277,7 @@ impl<C: Command> Forwarded<C> {
             let digest = xxh3_64(reply);
             return match previewed {
                 Some(previewed) if previewed == digest => Comparison::Matches(digest),
-                Some(_) if !self.is_shard_full => Comparison::Store,
+                Some(_) if !self.is_shard_full() => Comparison::Store,
                 _ => Comparison::Preview(digest),
             };
         };
@@ -259,9 +293,8 @@ impl<C: Command> Forwarded<C> {
     fn outcome(&self, keys: &mut dyn Keys) -> Result<Option<Run>, ReadError> {
         Ok(match &self.command {
             None => None,
-            Some(command) if self.lacks_room && command.needs_room(keys)? => Some(DedupRecord::NoRoom.into()),
             Some(command) => {
-                let (reply, footprint) = if self.is_shard_full && self.stamp.turn.is_some() {
+                let (reply, footprint) = if self.is_shard_full() && self.stamp.turn.is_some() {
                     let mut footprint = Footprint::of(keys);
                     (command.run(&mut footprint)?, footprint.digest_if_timed())
                 } else {
@@ -358,6 +391,18 @@ mod tests {
             Ok(())
         }
 
+        fn written_bytes(&self) -> usize {
+            0
+        }
+
+        fn growth(&mut self) -> Result<usize, ReadError> {
+            Ok(0)
+        }
+
+        fn has_room(&self, _: usize) -> bool {
+            true
+        }
+
         fn discard(&mut self) {
             self.is_deleted = false;
         }
@@ -388,7 +433,7 @@ mod tests {
             1
         }
 
-        fn may_add_data(&self) -> bool {
+        fn is_blind_write(&self) -> bool {
             false
         }
 
@@ -417,8 +462,9 @@ mod tests {
         Forwarded {
             stamp,
             command: Some(command),
-            lacks_room: false,
-            is_shard_full: true,
+            slot_room: Some(SlotRoom::default()),
+            write_room: usize::MAX,
+            wanted_disk: Cell::new(0),
             clock: Clock::default(),
             reply_room: usize::MAX,
             wanted_room: Cell::new(0),
@@ -483,7 +529,7 @@ mod tests {
     #[test]
     fn a_request_whose_reply_has_no_room_leaves_no_dedup_record() {
         let mut shard = Shard { value: Some(vec![1; 1000].into()), ..Shard::default() };
-        let request = Forwarded { is_shard_full: false, reply_room: 999, ..on_a_full_shard(None) };
+        let request = Forwarded { slot_room: None, reply_room: 999, ..on_a_full_shard(None) };
         assert_eq!(request.run_once(&mut shard), Err(ReadError::Pending));
         assert_eq!((request.wanted_room.get(), shard.kept), (1000, None));
     }
@@ -492,7 +538,7 @@ mod tests {
     fn a_huge_reply_is_stored_only_if_it_changes_after_its_preview() {
         let mut shard = Shard { value: Some(vec![1; HUGE_REPLY_BYTES + 1].into()), ..Shard::default() };
         let mut run =
-            |previewed| Forwarded { is_shard_full: false, ..on_a_full_shard(previewed) }.run_once(&mut shard);
+            |previewed| Forwarded { slot_room: None, ..on_a_full_shard(previewed) }.run_once(&mut shard);
         let Ok(Verdict::Preview { digest, .. }) = run(None) else { panic!("it is previewed") };
         assert!(run(Some(digest)) == Ok(Verdict::AsPreviewed(digest)));
         assert!(matches!(run(Some(!digest)), Ok(Verdict::Done(_))));

@@ -1,6 +1,11 @@
 //! Which writes are refused for lack of room.
 
+#[cfg(test)]
+mod tests;
+
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use ebb_protocol::ShardId;
 use ebb_protocol::control::Room;
@@ -14,12 +19,30 @@ const LEAST_SLOT_ALLOWANCE: u64 = 64 << 10;
 pub(super) struct Rooms {
     pub volume_size: Option<u64>,
     shards: BTreeMap<ShardId, Room>,
-    added: BTreeMap<(ShardId, u16), u64>,
+    slots: BTreeMap<(ShardId, u16), SlotRoom>,
+}
+
+/// What a slot of a full shard may still add. A clone is the same room, since a request may run long after it has started.
+#[derive(Clone, Default)]
+pub(super) struct SlotRoom(Rc<Cell<usize>>);
+
+impl SlotRoom {
+    pub fn new(bytes: usize) -> Self {
+        Self(Rc::new(bytes.into()))
+    }
+
+    pub fn holds(&self, bytes: usize) -> bool {
+        bytes <= self.0.get()
+    }
+
+    pub fn take(&self, bytes: usize) {
+        self.0.update(|left| left.saturating_sub(bytes));
+    }
 }
 
 impl Rooms {
     pub fn set(&mut self, shards: BTreeMap<ShardId, Room>) {
-        self.added.retain(|(shard, _), _| shards.get(shard) >= Some(&Room::Outsized));
+        self.slots.retain(|(shard, _), _| shards.get(shard) >= Some(&Room::Outsized));
         self.shards = shards;
     }
 
@@ -31,18 +54,20 @@ impl Rooms {
         self.shards.get(&shard) >= Some(&Room::Outsized)
     }
 
-    /// Whether a write that may add `bytes` is refused. The bytes are counted if it passes.
-    pub fn refuses(&mut self, shard: ShardId, slot: u16, bytes: usize) -> bool {
-        match self.shards.get(&shard) {
-            None | Some(Room::Little) => false,
-            Some(Room::None) => true,
-            Some(Room::Outsized) => {
-                let added = self.added.entry((shard, slot)).or_default();
+    /// `None` unless the shard is full.
+    pub fn of_slot(&mut self, shard: ShardId, slot: u16) -> Option<SlotRoom> {
+        match self.shards.get(&shard)? {
+            Room::Little => None,
+            Room::None => Some(SlotRoom::default()),
+            Room::Outsized => {
                 let allowance =
                     (self.volume_size.unwrap_or(0) / SLOT_ALLOWANCE_PARTS).max(LEAST_SLOT_ALLOWANCE);
-                let is_used_up = *added + bytes as u64 > allowance;
-                *added += if is_used_up { 0 } else { bytes as u64 };
-                is_used_up
+                Some(
+                    self.slots
+                        .entry((shard, slot))
+                        .or_insert_with(|| SlotRoom::new(allowance as usize))
+                        .clone(),
+                )
             }
         }
     }

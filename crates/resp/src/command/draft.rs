@@ -202,17 +202,6 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Drops its writes. Returns whether it would have kept a token, or written a value that is no smaller than the one before.
-    pub fn adds_data(&mut self) -> Result<bool, Stop> {
-        self.pack_all()?;
-        let mut adds_data = !self.tokens.is_empty();
-        for (key, value) in std::mem::take(&mut self.written).into_pairs() {
-            let Some(value) = value.filter(|_| !adds_data) else { continue };
-            adds_data = self.metadata(&key)?.is_none_or(|old| old.size <= value.size());
-        }
-        Ok(adds_data)
-    }
-
     pub fn random(&mut self) -> &mut SmallRng {
         self.random.get_or_insert_with(|| SmallRng::seed_from_u64(self.seed))
     }

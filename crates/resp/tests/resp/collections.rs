@@ -119,17 +119,29 @@ fn the_longest_list_is_capped_moved_and_emptied_at_its_limit() {
 }
 
 #[test]
-fn a_full_shard_takes_only_the_writes_that_shrink() {
+fn the_writes_that_shrink_leave_no_value_larger() {
     let mut connection = Connection::logged_in();
     connection.say("HSET h a long b long c long; SADD s a b c; ZADD z 1 a 2 b 3 c 4 d; RPUSH l long b c d e");
-    connection.is_full = true;
-    for grows in ["HSET h a longer", "HSET new a b", "SADD s d", "ZADD z 1 e", "LPUSH l a", "COPY h {h}2"] {
-        assert!(connection.say(grows).starts_with("-OOM"), "{grows}");
+    // A full shard refuses a request by this.
+    let mut grows = |command| {
+        let before = connection.keys.clone();
+        assert!(!connection.say(command).starts_with('-'), "{command}");
+        let has_grown = connection
+            .keys
+            .iter()
+            .any(|(key, new)| before.get(key).is_none_or(|old| old.size() < new.size()));
+        if has_grown {
+            connection.keys = before;
+        }
+        has_grown
+    };
+    for command in ["HSET h a longer", "HSET new a b", "SADD s d", "ZADD z 1 e", "LPUSH l a", "COPY h {h}2"] {
+        assert!(grows(command), "{command}");
     }
     let shrinking = "HSET h a x; HDEL h b; HGETDEL h FIELDS 1 c; SREM s a; SPOP s; ZREM z a; ZPOPMIN z; \
         ZREMRANGEBYRANK z 0 0; LSET l 0 x; LPOP l; LREM l 0 b; LTRIM l 0 -1; LTRIM l 1 -1; LMPOP 1 l LEFT";
-    for shrinks in shrinking.split("; ") {
-        assert!(!connection.say(shrinks).starts_with('-'), "{shrinks}");
+    for command in shrinking.split("; ") {
+        assert!(!grows(command), "{command}");
     }
     assert_eq!(connection.say("HGETALL h; SCARD s; ZCARD z; LLEN l"), "*2 $1 a $1 x :1 :1 :1");
 }

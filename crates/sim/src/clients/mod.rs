@@ -184,8 +184,8 @@ impl Command for Access {
         self.value_bytes
     }
 
-    fn may_add_data(&self) -> bool {
-        self.may_write() && self.kind != Kind::Delete
+    fn is_blind_write(&self) -> bool {
+        self.kind == Kind::Write && self.token.is_none()
     }
 
     /// Large values come with large replies, whose deduplication records a gateway has dropped.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ebb_gateway::forward::PATIENCE;
 use ebb_protocol::MemberId;
 use ebb_protocol::control::{Order, Room};
+use ebb_protocol::store::Taker;
 use ebb_replication::SESSIONS;
 
 use super::Reach;
@@ -89,6 +90,7 @@ impl World {
                 let full = self.clients.keys.iter().map(|(shard, _)| (*shard, Room::None)).collect();
                 let Some(process) = self.process(member) else { return };
                 process.node.obey(Order::Room(full));
+                process.node.store_mut().lacks_room_for = vec![Taker::Follower];
                 let process = process.id;
                 self.env.remind(process, length, Input::RoomAgain);
             }

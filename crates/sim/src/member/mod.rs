@@ -289,7 +289,10 @@ impl World {
         let (process, _) = self.running(id);
         match input {
             Input::Gateway(link, input) => self.take_from_link(id, link, input),
-            Input::RoomAgain => process.node.obey(process.room.clone()),
+            Input::RoomAgain => {
+                process.node.store_mut().lacks_room_for.clear();
+                process.node.obey(process.room.clone());
+            }
             Input::Shard(from, boot, message) => {
                 trace!("from {from}: {message:?}");
                 process.node.receive(from, boot, message);

@@ -59,6 +59,14 @@ impl Backlog {
         self.recent_cost
     }
 
+    /// The part of that which the entries after `index` take.
+    pub fn memory_after(&self, index: u64) -> u64 {
+        match self.place(index + 1) {
+            0 => self.recent_cost,
+            place => self.recent.range(place..).map(|recent| recent.cost).sum(),
+        }
+    }
+
     pub fn bytes(&self) -> u64 {
         self.recent_bytes + self.spills.iter().map(|spill| spill.meta.bytes).sum::<u64>()
     }

@@ -8,6 +8,7 @@ use ebb_protocol::metrics::vitals::StoreVitals;
 use ebb_protocol::sharding::Sharding;
 
 use super::DiskStore;
+use super::floor::Shortage;
 use super::garbage::DELETED_RATIO;
 use super::jobs::{CompactionPlan, Lane, Subject, TrimPlan};
 use super::split::Clip;
@@ -31,7 +32,7 @@ const LEAST_DIVIDED_PART: u64 = 32;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
     Trim,
-    /// In thousandths of the live data, while writes pay for it.
+    /// In thousandths of the live data, while writes pay or wait for it.
     Garbage(u64),
     Runs(usize),
     /// A copy waits for it.
@@ -52,6 +53,7 @@ pub struct CompactionPolicy {
     is_idle: bool,
     /// The member's garbage, while writes pay for it. No tree waits for more, so they never pay with nothing to compact.
     priced_percent: Option<u64>,
+    shortage: Shortage,
 }
 
 struct Choice {
@@ -59,6 +61,13 @@ struct Choice {
     runs: Range<usize>,
     input_bytes: u64,
     output_bytes: u64,
+}
+
+impl Choice {
+    /// The output is only estimated, and a compaction that runs out of room would be chosen again.
+    fn room_bytes(&self) -> u64 {
+        self.input_bytes.min(self.output_bytes + self.output_bytes / 8)
+    }
 }
 
 impl DiskStore {
@@ -90,10 +99,13 @@ impl DiskStore {
 
     pub(super) fn compaction_policy(&self) -> CompactionPolicy {
         let (space, window) = (self.summaries.space, self.limits.window_bytes);
-        let is_deferring = self.housekeeping.defers_compactions && self.housekeeping.kept_compact.is_empty();
+        let is_deferring = self.housekeeping.defers_compactions
+            && !self.is_short_of_room()
+            && self.housekeeping.kept_compact.is_empty();
         let is_crowded = self.sync_cycle >= CROWDED_SYNC_CYCLE;
         CompactionPolicy {
             is_deferring,
+            shortage: self.floor.shortage,
             tolerated_runs: match (is_deferring, is_crowded) {
                 (true, _) => RUNS_IN_A_REMOVAL,
                 (false, true) => RUNS_ON_A_CROWDED_DISK,
@@ -116,8 +128,8 @@ impl DiskStore {
             if !self.jobs.has_room(lane) || self.summaries.compactions[index].is_empty() {
                 continue;
             }
-            let room = self.table_cache.volume.room();
-            let fits = |choice: &Choice| self.lane_for(choice) == lane && choice.output_bytes <= room;
+            let room = self.room_for_a_job();
+            let fits = |choice: &Choice| self.lane_for(choice) == lane && choice.room_bytes() <= room;
             let mut queue = self.summaries.compactions[index].iter().rev();
             let chosen = queue.find_map(|&(_, it)| Some((it, self.choices(it).into_iter().find(fits)?)));
             if let Some((shard, choice)) = chosen {
@@ -151,7 +163,8 @@ impl DiskStore {
                 choices.push(Choice { need, runs: place..place + 1, input_bytes, output_bytes });
             }
         }
-        let is_compact = self.housekeeping.kept_compact.contains(&shard);
+        let shortage = self.housekeeping.compaction_policy.shortage;
+        let is_compact = self.housekeeping.kept_compact.contains(&shard) || shortage != Shortage::None;
         let has_expired = tree.has_expired_by(if is_compact { COMPACT_GARBAGE_RATIO } else { DELETED_RATIO });
         if tree.runs.len() > 1 || has_expired {
             let (policy, space) = (self.housekeeping.compaction_policy, tree.space());
@@ -161,17 +174,17 @@ impl DiskStore {
                 _ if has_expired => 0.0,
                 // Its writes may be refused, and an estimate that is too low would keep them so for good.
                 true if policy.is_idle && tree.tables().any(|table| table.meta.deletions > 0) => 0.0,
+                true if shortage == Shortage::Severe && space.garbage >= self.resting_bytes() / 16 => 0.0,
                 true => COMPACT_GARBAGE_RATIO,
                 false if tree.has_shrunk() => 0.0,
                 false if policy.lets_garbage_gather => f64::INFINITY,
                 false if policy.is_deferring => priced_ratio.unwrap_or(f64::INFINITY),
                 false => (0.4 + jitter as f64 * 0.003).min(priced_ratio.unwrap_or(f64::MAX)),
             };
-            let need = match priced_ratio {
-                Some(_) if tree.runs.len() < URGENT_RUNS => {
-                    Need::Garbage((space.garbage_ratio() * 1e3) as u64)
-                }
-                _ => Need::Runs(tree.runs.len()),
+            let do_writes_wait = priced_ratio.is_some() || shortage != Shortage::None;
+            let need = match do_writes_wait && tree.runs.len() < URGENT_RUNS {
+                true => Need::Garbage((space.garbage_ratio() * 1e3) as u64),
+                false => Need::Runs(tree.runs.len()),
             };
             let (fan_in, has_holes) = (6 + jitter as usize % 3, |run: &Run| self.suspects.are_in(run));
             let fan_in = if tree.runs.len() < policy.tolerated_runs { usize::MAX } else { fan_in };
@@ -197,6 +210,7 @@ impl DiskStore {
         let (all_runs, base) = (replica.tree.runs.len(), replica.tree.runs.get(choice.runs.end).cloned());
         let runs = &mut replica.tree.runs[choice.runs.clone()];
         runs.iter_mut().for_each(|run| run.compacting = true);
+        self.floor.compactions.push((runs[0].id, choice.room_bytes()));
         if matches!(choice.need, Need::Trim | Need::TrimForCopy) {
             // Labels serve only a recovery, so they never take room that a full disk needs.
             let may_relabel = runs[0].bytes <= room / 2;
@@ -207,6 +221,7 @@ impl DiskStore {
         let plan = CompactionPlan {
             base,
             is_urgent: all_runs >= URGENT_RUNS
+                || self.floor.shortage != Shortage::None
                 || self.housekeeping.debt.bytes >= self.limits.window_bytes / 2,
             is_paid_for: self.housekeeping.compaction_policy.priced_percent.is_some(),
             boundary: self.housekeeping.map_sharding.next_boundary(shard).filter(|_| is_large),
@@ -220,6 +235,8 @@ impl DiskStore {
         inputs: &[u64],
         compacted: Result<Option<Run>, Fault>,
     ) {
+        let place = self.floor.compactions.iter().position(|(first, _)| *first == inputs[0]);
+        self.floor.compactions.swap_remove(place.expect("its room was set aside"));
         let Some(replica) = self.unchanged(&subject) else { return };
         let runs = &mut replica.tree.runs;
         let first = runs.iter().position(|run| run.id == inputs[0]).expect("runs stay while they are merged");

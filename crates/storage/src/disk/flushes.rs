@@ -60,9 +60,16 @@ impl DiskStore {
         whole - whole * (self.replicas.len() as u64).min(REPLICAS_IN_A_WINDOW * 3 / 4) / REPLICAS_IN_A_WINDOW
     }
 
-    /// Keeps the log to about this length, at the cost of more flushes, where the window would let it be longer.
+    /// Keeps the log to about this length, at the cost of more flushes, where the window would let it be longer. Due
+    /// whenever the disk has been measured.
     pub fn set_log_room(&mut self, bytes: u64) {
         self.flushes.log_room = Some(bytes).filter(|bytes| *bytes < self.limits.window_bytes);
+        // Others may have filled the disk, or freed it.
+        if self.is_short_of_log_room() || self.is_short_of_room() {
+            self.look_again_soon();
+        } else {
+            self.measure_room();
+        }
     }
 
     /// The garbage that is not worth a compaction. Like the log it shrinks with the room left, however many share the disk.
@@ -99,14 +106,82 @@ impl DiskStore {
     pub(super) fn start_flushes(&mut self) {
         self.start_sweep_if_due();
         while self.jobs.has_room(Lane::Flush) {
-            let asked = self.summaries.must_flush.first().map(|&(_, shard)| shard);
-            let chosen = (asked.or_else(|| self.next_for_memory()))
-                .or_else(|| self.next_in_sweep())
-                .or_else(|| self.next_for_garbage());
-            let Some(shard) = chosen else { return };
+            let Some(shard) =
+                self.next_asked_for().or_else(|| self.next_for_room()).or_else(|| self.next_due())
+            else {
+                return;
+            };
             self.start_flush(shard);
             self.summarize();
         }
+    }
+
+    /// A copy may be taking the shard off a disk that is short, so its flush need only fit.
+    fn next_asked_for(&self) -> Option<ShardId> {
+        let is_for_copy = |shard: &ShardId| {
+            self.replicas[shard].holds_files && self.flush_bytes(*shard) <= self.room_for_a_job()
+        };
+        let mut asked = self.summaries.must_flush.iter().map(|&(_, shard)| shard);
+        asked.find(|shard| self.may_flush(*shard) || is_for_copy(shard))
+    }
+
+    fn next_due(&mut self) -> Option<ShardId> {
+        let due = self.next_for_memory().or_else(|| self.next_in_sweep()).or_else(|| self.next_for_garbage());
+        due.filter(|shard| self.may_flush(*shard))
+    }
+
+    /// The most that its flush would write, with the entries that it spills or logs again.
+    fn flush_bytes(&self, shard: ShardId) -> u64 {
+        let replica = &self.replicas[&shard];
+        let kept_after = replica.keeps_entries_after(self.backed_up(shard)).min(replica.state.committed);
+        replica.tree.memtables.iter().map(|memtable| memtable.bytes).sum::<u64>()
+            + replica.backlog.memory_after(kept_after)
+    }
+
+    /// On a disk that is short, a flush leaves room to compact its shard. One with deletions may make that room enough.
+    fn may_flush(&self, shard: ShardId) -> bool {
+        if !self.is_short_of_room() {
+            return true;
+        }
+        let has_deletions =
+            self.replicas[&shard].tree.memtables.iter().any(|memtable| memtable.deletions > 0);
+        let to_compact = if has_deletions { 0 } else { self.summaries.live_bytes(shard) };
+        self.flush_bytes(shard) + to_compact <= self.room_for_a_job()
+    }
+
+    /// Whether the shards with the oldest entries can be flushed for less than the log would then give back.
+    fn do_oldest_pay_for_their_flushes(&self) -> bool {
+        let (Some(first), room) = (self.summaries.oldest(), self.room_for_a_job()) else { return false };
+        let (mut cost, mut segment) = (0, first.segment);
+        for &(oldest, shard) in &self.summaries.by_oldest {
+            if std::mem::replace(&mut segment, oldest.segment) < oldest.segment
+                && cost <= oldest.clock.saturating_sub(first.clock)
+            {
+                return true;
+            }
+            cost += if self.replicas[&shard].flushing { 0 } else { self.flush_bytes(shard) };
+            if cost > room {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The oldest entries go first, since they keep the log from giving back its segments.
+    fn next_for_room(&self) -> Option<ShardId> {
+        let unflushed = self.summaries.memory - self.summaries.flushing;
+        if !self.is_short_of_room()
+            || unflushed <= self.resting_bytes() && self.summaries.must_flush.is_empty()
+        {
+            return None;
+        }
+        let by_oldest = self.summaries.by_oldest.iter().map(|&(_, shard)| shard);
+        let mut due = by_oldest.filter(|shard| self.replicas[shard].is_worth_a_flush());
+        let oldest = due.clone().next().filter(|it| {
+            self.may_flush(*it)
+                || self.flush_bytes(*it) <= self.room_for_a_job() && self.do_oldest_pay_for_their_flushes()
+        });
+        oldest.or_else(|| due.find(|shard| self.may_flush(*shard)))
     }
 
     fn next_for_memory(&self) -> Option<ShardId> {

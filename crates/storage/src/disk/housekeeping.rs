@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::DiskStore;
 use super::compactions::{Activity, CompactionPolicy};
+use super::floor::Shortage;
 use super::garbage::Debt;
 use super::governor::GOVERNOR;
 use super::jobs::{Lane, Report, Subject};
@@ -53,7 +54,8 @@ pub struct Housekeeping {
     pub activity: Activity,
     /// Nothing was written between the last two ticks.
     pub was_idle: bool,
-    pub waits_to_retry: bool,
+    /// After a failed job, no other starts before this.
+    pub retry_at: Option<Instant>,
     pressure: f64,
     pub delay: Duration,
     pub debt: Debt,
@@ -104,12 +106,12 @@ impl DiskStore {
             self.housekeeping.due = true;
         }
         if self.log.alarm_rang() {
-            self.housekeeping.waits_to_retry = false;
+            self.housekeeping.retry_at.take_if(|time| *time <= Instant::now());
             self.housekeeping.due = true;
             self.tick();
         }
         let entries = self.housekeeping.awaited_entries.take_if(|read| read.is_done());
-        self.housekeeping.due |= entries.is_some();
+        self.housekeeping.due |= entries.is_some() || self.floor.has_news();
         let logged = self.clock - self.housekeeping.clock_at_last_look;
         if std::mem::take(&mut self.housekeeping.due) || logged >= self.limits.window_bytes / 512 {
             self.housekeeping.clock_at_last_look = self.clock;
@@ -133,16 +135,22 @@ impl DiskStore {
             }
         }
         self.summarize();
+        self.measure_room();
         let policy = self.compaction_policy();
         if std::mem::replace(&mut self.housekeeping.compaction_policy, policy) != policy {
             self.replicas.mark_all_changed();
             self.summarize();
         }
         self.schedule_compact_flushes();
-        if !self.housekeeping.waits_to_retry {
-            self.start_flushes();
-            self.start_compactions();
+        match self.housekeeping.retry_at {
+            Some(time) => self.log.set_alarm(time.saturating_duration_since(Instant::now())),
+            // Compactions go first, since a flush might take the last room that one fits in.
+            None => {
+                self.start_compactions();
+                self.start_flushes();
+            }
         }
+        self.free_the_rest();
         self.bound_space();
         self.housekeeping.pressure = self.measure_pressure();
         self.set_delay(self.limits.longest_delay.mul_f64(self.housekeeping.pressure.powi(2)));
@@ -153,7 +161,9 @@ impl DiskStore {
     /// A copy may be paused for days. If it keeps a shard from taking writes, it had better take the compacted files later.
     fn let_deletions_compact(&mut self, shard: ShardId) {
         let has_deletions = || self.replicas[&shard].tree.tables().any(|table| table.meta.deletions > 0);
-        if self.housekeeping.full.contains(&shard) && has_deletions() {
+        let holds_writes_up =
+            || self.floor.shortage == Shortage::Severe && self.replicas[&shard].tree.space().garbage > 0;
+        if self.housekeeping.full.contains(&shard) && (has_deletions() || holds_writes_up()) {
             self.replicas.change(shard).tree.runs.iter_mut().for_each(|run| run.held = false);
         }
     }
@@ -249,7 +259,7 @@ impl DiskStore {
     }
 
     fn retry_later(&mut self) {
-        self.housekeeping.waits_to_retry = true;
+        self.housekeeping.retry_at = Some(Instant::now() + RETRY_GAP);
         self.log.set_alarm(RETRY_GAP);
     }
 
@@ -288,12 +298,12 @@ impl DiskStore {
         let window = self.limits.window_bytes;
         let runs = if self.jobs.is_compacting() { self.summaries.most_runs() } else { 0 };
         // Uncommitted entries can't be flushed, and only a sync gets them committed.
-        let is_flushing = self.jobs.is_running(Lane::Flush) || self.housekeeping.waits_to_retry;
+        let is_flushing = self.jobs.is_running(Lane::Flush) || self.housekeeping.retry_at.is_some();
         let memory = if is_flushing { self.summaries.memory } else { 0 };
         let pressure = excess(memory, (self.window_bytes(), self.most_unflushed_bytes()))
             .max(excess(runs, CROWDED_RUNS))
             .max(excess(self.housekeeping.debt.bytes, (window * DEBT_WINDOWS.0, window * DEBT_WINDOWS.1)));
-        GOVERNOR.note_behind(pressure > 0.0);
+        GOVERNOR.note_behind(pressure > 0.0 || self.is_short_of_room());
         pressure.min(1.0)
     }
 

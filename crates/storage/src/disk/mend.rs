@@ -129,7 +129,7 @@ impl Mender {
 impl DiskStore {
     pub(super) fn go_on_mending(&mut self, shard: ShardId) -> Option<Place> {
         self.mends.retain(|id, mend| *id != shard || !mend.is_salvage);
-        if self.has_holes(shard) && !self.housekeeping.waits_to_retry && self.has_room_to_mend(shard) {
+        if self.has_holes(shard) && self.housekeeping.retry_at.is_none() && self.has_room_to_mend(shard) {
             self.start_mend(shard, false);
         }
         self.wanted_by_mend(shard)

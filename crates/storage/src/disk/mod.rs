@@ -18,6 +18,7 @@ mod digests;
 mod direct;
 mod entry;
 mod expiry;
+mod floor;
 mod flushes;
 mod fragments;
 mod garbage;
@@ -73,6 +74,7 @@ use ebb_protocol::{DiskId, ShardId};
 use self::compactions::Activity;
 pub use self::copy::Export;
 pub use self::copy_socket::CopySocket;
+use self::floor::Floor;
 use self::flushes::Flushes;
 use self::housekeeping::{CATCH_UP_SLICE_BYTES, Housekeeping};
 pub use self::import::{Admission, DiskCopy, Import, Unlimited};
@@ -113,6 +115,7 @@ pub struct DiskStore {
     /// As of the last look at the replicas.
     summaries: Summaries,
     flushes: Flushes,
+    floor: Floor,
     partial_copies: PartialCopies,
     high_water: HighWaterMark,
     syncs: Arc<Syncs>,
@@ -125,6 +128,9 @@ pub struct DiskStore {
     /// Rises with the length of the log's files, and pushes the clock on if frames leave much of their blocks unused.
     least_clock: u64,
     oldest_pinned_segment: u64,
+    /// The entries in the segment before the one being filled and in that, and those that are yet to be submitted.
+    newest_segments_bytes: [u64; 2],
+    unsubmitted_entry_bytes: u64,
     /// The newest segment that is known to have been made, and the sync that makes the one being filled.
     synced_segment: u64,
     last_roll: SyncId,
@@ -158,6 +164,7 @@ impl DiskStore {
             budget = budget.saturating_sub(store.replicas[&shard].unflushed_cost);
         }
         tracing::info!("opened {} shards in {:.0?}", store.replicas.len(), start.elapsed());
+        store.measure_room();
         store.look_again_soon();
         Ok(store)
     }
@@ -209,7 +216,9 @@ impl DiskStore {
             last_local,
             high_water_file,
         )?;
-        let log = start_log(&volume, segments, &mut found, high_water.disk, options)?;
+        let log = start_log(&volume, segments, &mut found, high_water.disk, options, limits)?;
+        let length = |number| volume.path(Kind::Segment, number).metadata().map_or(0, |file| file.len());
+        let newest_segments_bytes = [log.segment - 1, log.segment].map(length);
         let mut housekeeping = Housekeeping::default();
         housekeeping.log_scrub.note_unfit(found.newest_unfit.min(log.segment - 1));
         housekeeping.last_scrubbed = rand::random();
@@ -226,6 +235,7 @@ impl DiskStore {
             replicas: Replicas::new(found.replicas),
             summaries: Summaries::default(),
             flushes: Flushes::default(),
+            floor: Floor::default(),
             read_back: ReadBack::open(options, &high_water),
             high_water,
             syncs,
@@ -236,6 +246,8 @@ impl DiskStore {
             clock: found.clock,
             least_clock: 0,
             oldest_pinned_segment: 0,
+            newest_segments_bytes,
+            unsubmitted_entry_bytes: 0,
             synced_segment: found.highest_segment,
             unlogged_commits: BTreeSet::new(),
             replaced_tables: VecDeque::new(),
@@ -288,6 +300,12 @@ impl DiskStore {
     /// Added to each sync, to act a slow disk.
     pub fn set_sync_drag(&self, drag: std::time::Duration) {
         self.log.set_drag(drag);
+    }
+
+    /// Counts the store's own files against a disk of this size, to act a small one.
+    pub fn set_disk_size(&mut self, bytes: u64) {
+        self.table_cache.volume.size.store(bytes, Ordering::Relaxed);
+        self.measure_room();
     }
 
     /// Takes a full replica as it is at its commit point, which must have reached `min_index`.
@@ -351,7 +369,9 @@ impl DiskStore {
     /// A sound log stays in its segment on a full disk, since the room that is set aside there is all that it has.
     fn may_roll_early(&self) -> bool {
         let is_unfit = self.housekeeping.log_scrub.newest_unfit >= (self.log.segment - 1).max(1);
-        is_unfit || self.free_bytes() >= self.limits.roll_room_bytes
+        // A new segment frees nothing while older ones have unflushed entries, and the flushes may need its room.
+        let is_in_vain = self.oldest_pinned_segment + 1 < self.log.segment && self.is_out_of_room();
+        is_unfit || !is_in_vain && self.free_bytes() >= self.limits.roll_room_bytes
     }
 
     fn submit(&mut self) {
@@ -364,15 +384,19 @@ impl DiskStore {
             self.housekeeping.early_rolls = self.housekeeping.early_rolls.saturating_sub(1);
             self.log.push(&checkpoint(self.high_water.disk, self.sharding, &self.replicas));
             self.log.roll();
+            self.newest_segments_bytes = [self.newest_segments_bytes[1], 0];
             self.last_roll = self.log.pending();
             self.housekeeping.due = true;
         }
+        self.newest_segments_bytes[1] += std::mem::take(&mut self.unsubmitted_entry_bytes);
         // The segment before this one stands in if this one's checkpoint is damaged.
         let oldest_segment = self.oldest_pinned_segment.min(self.log.segment - 1);
         let delay = self.housekeeping.delay;
         let is_idle = self.housekeeping.was_idle && self.housekeeping.activity != Activity::Writing;
-        let frees_spares =
-            is_idle || self.is_short_of_log_room() || !self.housekeeping.kept_compact.is_empty();
+        let frees_spares = is_idle
+            || self.is_short_of_log_room()
+            || self.is_short_of_room()
+            || !self.housekeeping.kept_compact.is_empty();
         let newest_unfit = self.housekeeping.log_scrub.newest_unfit;
         let (bytes, padding) = self.log.submit(Orders {
             oldest_segment,
@@ -437,6 +461,7 @@ fn start_log(
     found: &mut Recovered,
     disk: DiskId,
     options: &Options,
+    limits: Limits,
 ) -> io::Result<Log> {
     let (mut records, highest) = (Records::default(), found.highest_segment);
     found.to_repeat.drain(..).for_each(|(shard, it)| _ = records.push(&Record::Repeat(shard, it.encoded())));
@@ -461,6 +486,9 @@ fn start_log(
             (highest + u64::from(!is_unused), 0)
         }
     };
+    if is_whole && volume.free_bytes() < limits.reserve_bytes / 4 {
+        segments.give_back_unused(segment);
+    }
     let abridged = std::mem::take(&mut found.abridged);
     let start = Start { segment, segment_bytes, abridged, first_frame: records, may_wait };
     Log::start(segments, start, options.wake.clone())

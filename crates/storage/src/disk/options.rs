@@ -31,6 +31,8 @@ pub struct Limits {
     pub segment_bytes: u64,
     /// A segment ends short of its length only if the disk has this much free for the next.
     pub roll_room_bytes: u64,
+    /// The coordinators refuse new data once only this much is free, beside room for a compaction.
+    pub reserve_bytes: u64,
     /// An entry leaves memory, and the log, before entries that take this much memory have followed it.
     /// So this bounds both memory and the replay at start-up.
     pub window_bytes: u64,
@@ -48,6 +50,7 @@ impl Default for Limits {
         Self {
             segment_bytes: 8 << 20,
             roll_room_bytes: 512 << 10,
+            reserve_bytes: ebb_protocol::capacity::LOG_RESERVE_BYTES,
             window_bytes: 80 << 20,
             table_bytes: 256 << 20,
             held_log_bytes: ebb_protocol::store::HELD_LOG_BYTES,

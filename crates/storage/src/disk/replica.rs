@@ -145,6 +145,13 @@ impl Replica {
         self.backlog.memory().max(self.unflushed_cost)
     }
 
+    /// A flush logs the uncommitted entries again, so it waits until it would free a fair part of what it writes.
+    pub fn is_worth_a_flush(&self) -> bool {
+        let uncommitted = self.backlog.memory_after(self.state.committed);
+        let freed = self.unflushed_cost.max(self.backlog.memory() - uncommitted);
+        !self.flushing && freed > 0 && 2 * freed >= uncommitted
+    }
+
     pub fn commit(&mut self, index: u64) {
         rules::commit(&mut self.state, index);
         if !self.state.log_only {

@@ -14,7 +14,7 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{
     KeyPage, Layer, PendingRead, Place, ReadError, ReplicaState, ReplicaUsage, RowPage, SalvageProgress,
-    Store, SyncId,
+    Store, SyncId, Taker,
 };
 use ebb_protocol::value::{Metadata, Part, Span, Value};
 use ebb_protocol::{BootId, DiskId, ShardId};
@@ -86,6 +86,10 @@ impl Store for DiskStore {
         self.split_replicas(sharding);
     }
 
+    fn has_room(&self, shard: ShardId, bytes: usize, taker: Taker) -> bool {
+        self.keeps_its_floor(shard, bytes as u64, taker)
+    }
+
     fn append(&mut self, shard: ShardId, entries: &[Entry]) {
         let now = self.now();
         self.housekeeping.activity = Activity::Writing;
@@ -99,6 +103,7 @@ impl Store for DiskStore {
             }
             let stored = replica.backlog.arena.keep(entry);
             self.log.push_entry(Record::Append, shard, &stored);
+            self.unsubmitted_entry_bytes += stored.len() as u64;
             self.clock += replica.backlog.push(stored);
             replica.oldest.get_or_insert(now);
         }

@@ -13,6 +13,7 @@ use super::replica::{Replica, Stamp};
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Summary {
     memory: u64,
+    flushing: u64,
     space: Space,
     runs: Option<usize>,
     oldest: Option<Stamp>,
@@ -27,15 +28,15 @@ impl Summary {
     /// `compactions` says how much it needs each of the two lanes.
     pub fn of(replica: &Replica, compactions: [Option<Need>; LANES.len()]) -> Self {
         let tree = (!replica.treeless).then_some(&replica.tree);
-        let has_committed = replica.backlog.first_recent().is_some_and(|it| it <= replica.state.committed);
         Self {
             memory: replica.memory(),
+            flushing: if replica.flushing { replica.memory() } else { 0 },
             space: tree.map(|tree| tree.space()).unwrap_or_default(),
             runs: tree.map(|tree| tree.runs.len()),
             oldest: replica.oldest,
             has_tables: !replica.logged_tables.is_empty(),
             must_flush: !replica.flushing && replica.must_flush,
-            can_free_memory: !replica.flushing && (replica.unflushed_cost > 0 || has_committed),
+            can_free_memory: replica.is_worth_a_flush(),
             is_catching_up: replica.is_catching_up(),
             compactions,
         }
@@ -49,10 +50,13 @@ pub type Queue<Key> = BTreeSet<(Key, ShardId)>;
 pub struct Summaries {
     each: BTreeMap<ShardId, Summary>,
     pub memory: u64,
+    /// The part of that in replicas that are being flushed.
+    pub flushing: u64,
     /// Of sound trees.
     pub space: Space,
     pub replicas_with_tables: usize,
     by_runs: Queue<usize>,
+    by_live_bytes: Queue<u64>,
     /// The shards that have recent entries, ordered by the oldest of those.
     pub by_oldest: Queue<Stamp>,
     /// Those that aren't being flushed, and would gain by it, by their memory.
@@ -66,12 +70,14 @@ impl Summaries {
     pub fn update(&mut self, shard: ShardId, new: Summary) {
         let old = self.each.insert(shard, new).unwrap_or_default();
         self.memory = self.memory - old.memory + new.memory;
+        self.flushing = self.flushing - old.flushing + new.flushing;
         self.space.live = self.space.live - old.space.live + new.space.live;
         self.space.garbage = self.space.garbage - old.space.garbage + new.space.garbage;
         self.replicas_with_tables += usize::from(new.has_tables);
         self.replicas_with_tables -= usize::from(old.has_tables);
         let both = [old, new];
         requeue(&mut self.by_runs, shard, both.map(|it| it.runs));
+        requeue(&mut self.by_live_bytes, shard, both.map(|it| (it.space.live > 0).then_some(it.space.live)));
         requeue(&mut self.by_oldest, shard, both.map(|it| it.oldest));
         requeue(&mut self.flushable, shard, both.map(|it| it.can_free_memory.then_some(it.memory)));
         requeue(&mut self.must_flush, shard, both.map(|it| it.must_flush.then_some(())));
@@ -83,6 +89,16 @@ impl Summaries {
 
     pub fn most_runs(&self) -> u64 {
         self.by_runs.last().map_or(0, |(runs, _)| *runs as u64)
+    }
+
+    /// About what a compaction of its whole tree would write.
+    pub fn live_bytes(&self, shard: ShardId) -> u64 {
+        self.each.get(&shard).map_or(0, |summary| summary.space.live)
+    }
+
+    /// The most of that for any shard.
+    pub fn largest_tree(&self) -> u64 {
+        self.by_live_bytes.last().map_or(0, |(bytes, _)| *bytes)
     }
 
     pub fn oldest(&self) -> Option<Stamp> {

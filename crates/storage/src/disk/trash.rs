@@ -30,6 +30,10 @@ impl Trash {
         self.queue.lock().unwrap().tolerated_bytes = Some(bytes);
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.queue.lock().unwrap().has_remover
+    }
+
     pub fn add(&self, path: PathBuf) {
         let mut queue = self.queue.lock().unwrap();
         queue.unmeasured.push(path);

@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::thread::JoinHandle;
 
@@ -23,7 +23,7 @@ use crate::removal::free_bytes;
 /// A process exits with this code when it can no longer vouch for its disk.
 pub const DISK_FAILURE_EXIT_CODE: i32 = 74;
 
-/// Copies and compactions leave this much free, for the log and for flushes.
+/// Tables that are written again, to mend or upgrade them, leave this much free, for the log and for flushes.
 const RESERVE_BYTES: u64 = 32 << 20;
 
 /// Files by which the next process would trust the disk.
@@ -149,6 +149,10 @@ pub struct Volume {
     pub trash: Trash,
     /// A new file has failed its reading, and the store has yet to hear of it.
     pub has_failed_a_reading: AtomicBool,
+    /// What running jobs have written of their tables.
+    pub unfinished_bytes: AtomicU64,
+    /// See [`super::DiskStore::set_disk_size`]. Otherwise it is 0.
+    pub size: AtomicU64,
 }
 
 impl Volume {
@@ -166,6 +170,8 @@ impl Volume {
             last_frames: Mutex::default(),
             trash: Trash::default(),
             has_failed_a_reading: false.into(),
+            unfinished_bytes: 0.into(),
+            size: 0.into(),
         };
         let paths = identity::paths(&volume.dir);
         let read = |path, format| block::read_as::<Identity>(format, &mut File::open(path)?);
@@ -230,6 +236,8 @@ impl Volume {
             last_frames: Mutex::default(),
             trash: Trash::default(),
             has_failed_a_reading: false.into(),
+            unfinished_bytes: 0.into(),
+            size: 0.into(),
         })
     }
 
@@ -285,10 +293,20 @@ impl Volume {
     }
 
     pub fn free_bytes(&self) -> u64 {
-        free_bytes(&self.folder)
+        let size = self.size.load(Ordering::Relaxed);
+        if size == 0 {
+            return free_bytes(&self.folder);
+        }
+        let files = fs::read_dir(&self.dir).into_iter().flatten().flatten();
+        size.saturating_sub(files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum())
     }
 
-    /// What a compaction may write.
+    /// What was free before the running jobs began to write.
+    pub fn free_with_unfinished(&self) -> u64 {
+        self.unfinished_bytes.load(Ordering::Relaxed) + self.free_bytes()
+    }
+
+    /// What a mend or an upgrade may write.
     pub fn room(&self) -> u64 {
         self.free_bytes().saturating_sub(RESERVE_BYTES)
     }

@@ -10,6 +10,7 @@ mod dedup;
 mod device;
 mod expiry;
 mod failing_disk;
+mod floor;
 mod gaps;
 mod holes;
 mod labels;

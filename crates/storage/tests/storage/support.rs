@@ -25,6 +25,7 @@ pub const EXCLUSION: Exclusion = Exclusion(1);
 pub const TINY: Limits = Limits {
     segment_bytes: 4 << 10,
     roll_room_bytes: 0,
+    reserve_bytes: 128 << 10,
     window_bytes: 48 << 10,
     table_bytes: 8 << 10,
     held_log_bytes: 1 << 20,

@@ -34,7 +34,6 @@ pub struct Connection {
     pub bytes_given: usize,
     pub features: Features,
     pub seed: u64,
-    pub is_full: bool,
     /// Requests have a member's limits on processor time.
     pub is_timed: bool,
     /// A run that asks for one of these keys must wait for the disk, which then brings it into the cache.
@@ -117,8 +116,7 @@ impl Connection {
             awaited: Vec::new(),
         };
         let mut reply = BytesMut::new();
-        let is_refused = self.is_full && request.may_add_data() && request.needs_room(&mut shard).unwrap();
-        let outcome = if is_refused { Outcome::NoRoom } else { Outcome::Done(shard.run(&request, runs)) };
+        let outcome = Outcome::Done(shard.run(&request, runs));
         ebb_resp::encode(&outcome, request.protocol(), &mut reply);
         self.bytes_given = shard.bytes_given;
         reply.freeze()

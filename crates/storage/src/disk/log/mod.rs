@@ -44,6 +44,8 @@ struct Batch {
     segment: u64,
     records: Records,
     orders: Orders,
+    /// Its part of the unwritten bytes.
+    bytes: u64,
 }
 
 /// What goes into one frame.
@@ -144,6 +146,8 @@ struct Shared {
     saved: AtomicU64,
     /// What frames have left unused of their blocks, since the event loop last asked.
     padding: AtomicU64,
+    /// Of the batches that have been submitted.
+    unwritten: AtomicU64,
     alarm_rang: AtomicBool,
     drag: Mutex<Duration>,
 }
@@ -173,6 +177,7 @@ impl Log {
                 segment,
                 records: first_frame,
                 orders: Orders::default(),
+                bytes: 0,
             }),
             written => {
                 queue.current_file = Some(written.and_then(|_| segments.sync(&records).cloned())?);
@@ -246,6 +251,11 @@ impl Log {
         !self.unsubmitted.local.is_empty()
     }
 
+    pub fn unwritten_bytes(&self) -> u64 {
+        let unsubmitted = if self.has_records() { self.unsubmitted.bytes() } else { 0 };
+        unsubmitted + self.shared.unwritten.load(Ordering::Relaxed)
+    }
+
     pub fn pending(&self) -> SyncId {
         self.submitted + u64::from(self.has_records())
     }
@@ -283,11 +293,13 @@ impl Log {
         let bytes = records.bytes();
         let padding = self.shared.padding.swap(0, Ordering::Relaxed);
         self.segment_bytes = Some(self.segment_bytes.map_or(0, |earlier| earlier + bytes + padding));
-        let batch = Batch { sync: self.submitted, segment: self.segment, records, orders };
+        let batch = Batch { sync: self.submitted, segment: self.segment, records, orders, bytes };
+        self.shared.unwritten.fetch_add(bytes, Ordering::Relaxed);
         let mut queue = self.shared.queue.lock().unwrap();
         match queue.batches.back_mut() {
             Some(waiting) if waiting.segment == batch.segment => {
                 waiting.records.extend(batch.records);
+                waiting.bytes += bytes;
                 (waiting.sync, waiting.orders) = (batch.sync, orders);
             }
             _ => {
@@ -357,6 +369,7 @@ impl Syncer {
             let file =
                 self.segments.sync(&records).unwrap_or_else(|error| stop("the log can't be synced", error));
             GOVERNOR.note_sync(began, Instant::now());
+            self.shared.unwritten.fetch_sub(batch.bytes, Ordering::Relaxed);
             if std::mem::replace(&mut self.segment, batch.segment) != batch.segment {
                 self.shared.queue.lock().unwrap().current_file = Some(file.clone());
             }

@@ -180,6 +180,21 @@ impl Segments {
         Ok(Some(current.writer.used_bytes()))
     }
 
+    /// Gives back the room that the log's files hold and don't use. Nothing else may be writing them yet.
+    pub fn give_back_unused(&mut self, current: u64) {
+        let ended = self.live.range(..current);
+        for path in
+            ended.flat_map(|&it| [Kind::Segment, Kind::Manifest].map(|kind| self.volume.path(kind, it)))
+        {
+            // This frees the blocks that are set aside past a file's end.
+            let _ =
+                File::options().write(true).open(path).and_then(|file| file.set_len(file.metadata()?.len()));
+        }
+        if let Some(open) = self.current.as_mut().filter(|open| open.number == current) {
+            let _ = open.writer.shorten();
+        }
+    }
+
     /// Adds a frame to segment `number`, which is the current one or a new one. Returns how many bytes it left unused
     /// before the frame. If the disk is full, the call can be repeated.
     pub fn write(&mut self, number: u64, records: &[&[u8]]) -> io::Result<u64> {

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use ebb_protocol::format::Feature;
 use lsm_tree::CompressionType;
@@ -15,7 +16,7 @@ use super::meta::TableMeta;
 use super::{BLOCK_BYTES, LARGE_VALUE_BYTES, RANK_BYTES, Table, TableCache, parity, to_io, to_item};
 use crate::disk::block::invalid;
 use crate::disk::expiry::Sampler;
-use crate::disk::volume::{WRITE_BEHIND_BYTES, write_behind};
+use crate::disk::volume::{Volume, WRITE_BEHIND_BYTES, write_behind};
 use crate::row::Row;
 
 /// A table's index and filter stay in memory until it is finished, so it ends once they are about this large.
@@ -38,6 +39,26 @@ pub struct TableWriter {
     cover: Option<Cover>,
     /// Where the ranks of the last finished table end.
     covered: Option<u64>,
+    progress: Progress,
+}
+
+/// A writer's part of its volume's unfinished bytes.
+struct Progress {
+    volume: Arc<Volume>,
+    bytes: u64,
+}
+
+impl Progress {
+    fn set(&mut self, bytes: u64) {
+        let more = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
+        self.volume.unfinished_bytes.fetch_add(more, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Progress {
+    fn drop(&mut self) {
+        self.set(0);
+    }
 }
 
 struct Unfinished {
@@ -67,6 +88,7 @@ impl TableWriter {
             has_filled_a_table: false,
             cover: None,
             covered: None,
+            progress: Progress { volume: table_cache.volume.clone(), bytes: 0 },
         }
     }
 
@@ -117,6 +139,8 @@ impl TableWriter {
         }
         if meta.bytes >= open.written_behind + WRITE_BEHIND_BYTES {
             open.written_behind = meta.bytes;
+            let finished_bytes: u64 = self.finished.iter().map(|table| table.meta.bytes).sum();
+            self.progress.set(finished_bytes + open.file.metadata()?.len());
             write_behind(&open.file)?;
         }
         Ok(())

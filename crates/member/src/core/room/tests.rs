@@ -1,0 +1,204 @@
+use bytes::Bytes;
+use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
+use ebb_protocol::control::{Order, Report, Room, ShardNews};
+use ebb_protocol::map::{ActiveEpoch, Epoch, Forced, MapUpdate, Proposal, Replica, ShardRecord};
+use ebb_protocol::operation::{Lifetime, Operation, Serials, Session, Stamp, Turn};
+use ebb_protocol::sharding::Sharding;
+use ebb_protocol::store::{Store, Taker};
+use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
+use ebb_replication::Output;
+use ebb_resp::Request;
+use ebb_storage::{MemoryDisk, MemoryStore};
+
+use crate::core::{Core, Identity, Outputs};
+
+const BOOT: BootId = BootId(1);
+const SHARD: ShardId = ShardId(0);
+
+/// One shard, which the first member leads, and one gateway.
+struct Cluster {
+    members: [Core<MemoryStore, Request>; 3],
+    record: ShardRecord,
+    sent: u64,
+    serials: Serials,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let members = [0, 1, 2].map(|id| {
+            let (member, address) = (MemberId(id), ([127, 0, 0, 1], 1).into());
+            let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BOOT);
+            Core::new(
+                Identity { member, boot: BOOT, address, config: Default::default() },
+                store,
+                Default::default(),
+            )
+        });
+        let replica = |id| Replica { member: MemberId(id), boot: BOOT, disk: DiskId(1), full: true };
+        let epoch = Epoch { number: 1, primary: MemberId(0), replicas: (0..3).map(replica).collect() };
+        let record =
+            ShardRecord { proposed: Some(Proposal { epoch, forced: Forced::No }), ..Default::default() };
+        let mut cluster = Self { members, record, sent: 0, serials: Serials::default() };
+        cluster.publish();
+        cluster.run();
+        // An epoch's first write is always sent again.
+        assert_eq!(cluster.ask(script("del key")), [Verdict::Late]);
+        cluster
+    }
+
+    fn publish(&mut self) {
+        let map = MapUpdate {
+            sharding: Sharding::even(1),
+            shards: vec![self.record.clone()],
+            ..Default::default()
+        };
+        self.members.iter_mut().for_each(|member| member.obey(Order::Map(map.clone())));
+    }
+
+    fn run(&mut self) -> Vec<Verdict> {
+        let mut outputs = Outputs::default();
+        for from in (0..3).cycle().take(60) {
+            self.members[from].store_mut().sync_all();
+            self.members[from].flush(&mut outputs);
+            for output in std::mem::take(&mut outputs.others) {
+                match output {
+                    Output::Send(to, message) => {
+                        self.members[to.0 as usize].receive(MemberId(from as u32), BOOT, message)
+                    }
+                    Output::Report(Report::Shard {
+                        news: ShardNews::Prepared { activation, .. }, ..
+                    }) => {
+                        let epoch = self.record.proposed.take().unwrap().epoch;
+                        self.record.active = Some(ActiveEpoch { epoch, activation });
+                        self.publish();
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let verdict = |(_, Answer { verdict, serials, .. })| {
+            self.serials = Serials { arrived: 0, ..serials };
+            verdict
+        };
+        outputs.answers.into_iter().map(verdict).collect()
+    }
+
+    fn pass(&mut self, millis: u64) -> Vec<Verdict> {
+        let tick = |_| {
+            let now = self.members[0].now() + Time::from_millis(50);
+            self.members.iter_mut().for_each(|member| member.set_time(now));
+            self.run()
+        };
+        (0..millis / 50).flat_map(tick).collect()
+    }
+
+    fn send(&mut self, request: Request) {
+        self.sent += 1;
+        let now = self.members[0].now();
+        let lifetime = Lifetime { sent: now, expires: now + Time::from_secs(4) };
+        let turn = Turn { number: self.sent, lifetime, serials: self.serials, ..Turn::default() };
+        let (session, turn) = (Session { generation: 1, id: 1 }, request.may_write().then_some(turn));
+        let stamp = Stamp { slot: request.slot(), session, after: 0, turn };
+        let id = CopyId { request: self.sent, copy: 0 };
+        self.members[0].take(1, Forward { id, stamp, age_micros: 0, sent: None, operation: Some(request) });
+    }
+
+    /// The verdicts that come without any time passing.
+    fn ask(&mut self, request: Request) -> Vec<Verdict> {
+        self.send(request);
+        self.run()
+    }
+
+    fn set_room(&mut self, room: Room) {
+        self.members[0].obey(Order::Room([(SHARD, room)].into()));
+    }
+
+    fn last_index(&self, member: usize) -> u64 {
+        self.members[member].store().state(SHARD).log.last().index
+    }
+}
+
+/// A script of these commands, whose first key names the slot.
+fn script(commands: &str) -> Request {
+    let calls = commands.split("; ").map(|command| format!("redis.call('{}') ", command.replace(' ', "','")));
+    let key = commands.split([' ', ';']).nth(1).unwrap().to_owned();
+    Request::eval((String::from_iter(calls) + "return 1").into(), vec![key.into()], Vec::new())
+}
+
+fn set(key: &str, bytes: usize) -> Request {
+    Request::set(Bytes::copy_from_slice(key.as_bytes()), vec![b'v'; bytes].into())
+}
+
+fn done() -> Vec<Verdict> {
+    vec![Verdict::Done(":1\r\n".into())]
+}
+
+#[test]
+fn a_full_shard_refuses_only_the_writes_that_make_a_value_larger() {
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.ask(script("set {k}lock mine; rpush {k}list a b c; set {k}count 10")), done());
+    cluster.set_room(Room::None);
+    let logged = cluster.last_index(0);
+    for grows in ["rpush {k}list d", "append {k}lock x", "copy {k}lock {k}2", "del {k}lock; set {k}new 1"] {
+        assert_eq!(cluster.ask(script(grows)), [Verdict::NoRoom], "{grows}");
+    }
+    assert_eq!(cluster.ask(set("{k}lock", 1)), [Verdict::NoRoom], "a plain SET reads nothing");
+    assert_eq!(cluster.last_index(0), logged);
+    for fits in ["incr {k}count", "lset {k}list 0 x", "ltrim {k}list -10 -1; del {k}lock", "lpop {k}list"] {
+        assert_eq!(cluster.ask(script(fits)), done(), "{fits}");
+    }
+}
+
+#[test]
+fn a_slot_of_an_outsized_shard_is_charged_what_it_adds() {
+    let mut cluster = Cluster::new();
+    cluster.ask(set("{k}", 30 << 10));
+    cluster.set_room(Room::Outsized);
+    let copies = [1, 1, 2, 3].map(|to| cluster.ask(script(&format!("copy {{k}} {{k}}{to} replace"))));
+    assert_eq!(copies, [done(), done(), done(), vec![Verdict::NoRoom]]);
+    assert_eq!(cluster.ask(script("set other 1")), done());
+}
+
+#[test]
+fn copies_count_as_under_way_by_what_they_log() {
+    let mut cluster = Cluster::new();
+    for tag in 0..8 {
+        cluster.ask(set(&format!("{{{tag}}}"), 1 << 20));
+    }
+    let logged = cluster.last_index(0);
+    for tag in 0..8 {
+        let copies = Vec::from_iter((0..13).map(|to| format!("copy {{{tag}}} {{{tag}}}{to}")));
+        cluster.send(script(&copies.join("; ")));
+    }
+    assert_eq!(cluster.last_index(0), logged + 2);
+    assert_eq!(cluster.run().len(), 8);
+}
+
+#[test]
+fn a_primary_with_no_room_holds_a_pop_and_runs_deletions_and_reads() {
+    let mut cluster = Cluster::new();
+    cluster.ask(script("rpush list a b c"));
+    cluster.ask(set("key", 10));
+    cluster.members[0].store_mut().lacks_room_for = vec![Taker::Primary];
+    assert_eq!(cluster.ask(script("lpop list")), []);
+    assert_eq!(cluster.ask(script("del key")), done());
+    assert_eq!(cluster.ask(Request::get("key".into())), [Verdict::Done("$-1\r\n".into())]);
+    cluster.members[0].store_mut().lacks_room_for.clear();
+    assert_eq!(cluster.run(), done());
+}
+
+#[test]
+fn a_follower_with_no_room_turns_values_away_and_still_confirms_reads() {
+    let mut cluster = Cluster::new();
+    cluster.ask(set("key", 10));
+    cluster.members[1].store_mut().lacks_room_for = vec![Taker::Follower, Taker::OverdueFollower];
+    assert_eq!(cluster.ask(script("del key")), done());
+    let taken = cluster.last_index(1);
+    assert_eq!(cluster.ask(script("set key 1")), []);
+    assert_eq!(cluster.ask(Request::get("other".into())), [Verdict::Done("$-1\r\n".into())]);
+    assert_eq!((cluster.pass(1000), cluster.last_index(1)), (vec![], taken));
+
+    // It is still short, but the value fits.
+    cluster.members[1].store_mut().lacks_room_for = vec![Taker::Follower];
+    assert_eq!(cluster.pass(2000), done());
+}

@@ -1,0 +1,140 @@
+//! A disk keeps the room that it needs to free itself.
+
+use ebb_protocol::ShardId;
+use ebb_protocol::store::{Store, Taker};
+use ebb_storage::Limits;
+
+use crate::support::{Home, Running, TINY, at, noise, put};
+
+const RESERVE: u64 = 8 << 20;
+const LIMITS: Limits = Limits {
+    reserve_bytes: RESERVE,
+    segment_bytes: 512 << 10,
+    window_bytes: 5 << 20,
+    table_bytes: 16 << 20,
+    ..TINY
+};
+const VALUE_BYTES: usize = 64 << 10;
+const SHARDS: u16 = 8;
+const KEYS: u16 = 10 * SHARDS;
+
+fn used(home: &Home) -> u64 {
+    let files = std::fs::read_dir(home.data()).unwrap().flatten();
+    files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+}
+
+fn shard_of(key: u16) -> ShardId {
+    ShardId(key % SHARDS)
+}
+
+/// Returns the value.
+fn write(running: &mut Running, key: u16) -> Vec<u8> {
+    let (shard, store) = (shard_of(key), &mut running.store);
+    let index = store.state(shard).log.last().index + 1;
+    let value = noise(index << 16 | u64::from(key), VALUE_BYTES);
+    store.hold_log(shard, false);
+    store.append(shard, &[put(at(1, index), key.to_string(), Some(value.clone().into()))]);
+    store.commit(shard, index);
+    value
+}
+
+fn flush_all(running: &mut Running) {
+    for shard in (0..SHARDS).map(ShardId) {
+        running.flush(shard, running.store.state(shard).committed);
+    }
+}
+
+/// The store's own timer stands for the heartbeats and requests that would ask again.
+fn wait_for_room(running: &mut Running, key: u16, taker: Taker) {
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+    while !running.store.has_room(shard_of(key), VALUE_BYTES, taker) {
+        assert!(std::time::Instant::now() < deadline, "there is never room");
+        running.store.set_log_room(0);
+        running.store.maintain();
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+}
+
+/// With as much free as when the coordinators refuse new data.
+fn full(home: &Home) -> (Running, u64) {
+    let mut running = home.open(LIMITS);
+    running.store.set_log_room(0);
+    (0..KEYS).for_each(|key| _ = write(&mut running, key));
+    flush_all(&mut running);
+    let size = u64::from(KEYS) * VALUE_BYTES as u64 + RESERVE;
+    running.eventually(|| used(home) < size - RESERVE * 3 / 4);
+    running.store.set_disk_size(size);
+    running.store.note_full((0..SHARDS).map(ShardId).collect());
+    (running, size)
+}
+
+#[test]
+fn rewrites_on_a_full_disk_all_get_their_turn_and_leave_room_for_a_compaction() {
+    for taker in [Taker::Primary, Taker::Follower] {
+        let home = Home::in_memory();
+        let (mut running, size) = full(&home);
+        for key in (0..KEYS).cycle().take(5 * KEYS as usize) {
+            wait_for_room(&mut running, key, taker);
+            write(&mut running, key);
+            running.store.maintain();
+            assert!(used(&home) < size);
+        }
+    }
+}
+
+#[test]
+fn a_primary_stops_before_a_follower_and_both_leave_room_to_flush_what_they_took() {
+    let home = Home::in_memory();
+    let (mut running, size) = full(&home);
+    let (shard, store) = (shard_of(0), &mut running.store);
+    let mut taken = [0, 0];
+    for (taker, taken) in [Taker::Primary, Taker::Follower].into_iter().zip(&mut taken) {
+        while *taken < 1000 && store.has_room(shard, VALUE_BYTES, taker) {
+            let index = store.state(shard).log.last().index + 1;
+            store.append(shard, &[put(at(1, index), "0", Some(noise(index, VALUE_BYTES).into()))]);
+            *taken += 1;
+        }
+    }
+    running.sync();
+    let unflushed = (taken[0] + taken[1]) * VALUE_BYTES as u64;
+    assert!(taken[0] > 0 && taken[1] > 0 && used(&home) + unflushed < size, "{taken:?}");
+    running.store.commit(shard, u64::MAX);
+    wait_for_room(&mut running, 0, Taker::Primary);
+}
+
+#[test]
+fn a_store_that_starts_with_no_free_byte_gives_up_its_mirrors_and_frees_itself() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits { window_bytes: 80 << 20, ..LIMITS });
+    (0..KEYS).for_each(|key| _ = write(&mut running, key));
+    flush_all(&mut running);
+    let values = Vec::from_iter((0..KEYS).map(|key| (write(&mut running, key), running.sync()).0));
+    (0..SHARDS).for_each(|key| running.store.start_log(ShardId(SHARDS + key), at(0, 0)));
+    running.sync();
+    drop(running);
+
+    let (size, mirrors) = (used(&home), home.files("mirror"));
+    let mut running = home.open(LIMITS);
+    running.store.set_disk_size(size);
+    (0..SHARDS).for_each(|shard| running.store.hold_log(ShardId(shard), false));
+    assert!(!running.store.has_room(ShardId(0), VALUE_BYTES, Taker::OverdueFollower));
+    running.eventually(|| used(&home) < u64::from(KEYS) * VALUE_BYTES as u64 + RESERVE / 2);
+    assert!(!mirrors.is_empty() && mirrors.iter().all(|mirror| !mirror.exists()));
+    for (key, value) in (0..KEYS).zip(values) {
+        assert!(
+            running.store.value(shard_of(key), key.to_string().as_bytes()).unwrap() == Some(value.into())
+        );
+    }
+}
+
+#[test]
+fn a_flush_waits_while_it_would_log_far_more_again_than_it_frees() {
+    let home = Home::in_memory();
+    let mut running = home.open(Limits { segment_bytes: 64 << 20, ..LIMITS });
+    write(&mut running, 0);
+    let entry = |index| put(at(1, index), "key", Some(noise(index, VALUE_BYTES).into()));
+    // This is a third of the window, at which a shard is flushed, and less than a first sweep may wait for.
+    running.store.append(shard_of(0), &Vec::from_iter((2..30).map(entry)));
+    running.sync();
+    assert!(!running.store.is_flushing(shard_of(0)) && home.files("table").is_empty());
+}
