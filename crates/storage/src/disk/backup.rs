@@ -7,6 +7,7 @@ use ebb_protocol::ShardId;
 use ebb_protocol::log::{Effect, EntryId, Position};
 
 use super::jobs::Report;
+use super::large_rows::newest_rows_of_runs;
 use super::table::{BadTable, Table};
 use super::tree::{Rows, Run, memtable_rows, newest_rows};
 use super::{DiskStore, Export};
@@ -61,9 +62,11 @@ impl Export {
 
     /// The newest row of each key.
     pub fn merged(&self) -> impl Iterator<Item = io::Result<(u64, Effect)>> {
-        let mut sources = memtable_rows(&self.memtables, 0);
-        sources.extend(self.runs.iter().map(Run::all_rows));
-        self.ranked(Box::new(newest_rows(sources)))
+        self.ranked(Box::new(newest_rows_of_runs(
+            memtable_rows(&self.memtables, 0),
+            &self.runs,
+            Run::all_rows,
+        )))
     }
 
     fn ranked<'a>(&'a self, rows: Rows<'a>) -> impl Iterator<Item = io::Result<(u64, Effect)>> {

@@ -13,10 +13,11 @@ use ebb_protocol::comparison::{Digest, Marker};
 use ebb_protocol::store::Store;
 
 use super::DiskStore;
+use super::large_rows::newest_rows_of_runs;
 use super::read_back::Throttle;
 use super::shadow::ROW_OVERHEAD_BYTES;
 use super::table::BadTable;
-use super::tree::{Rows, Run, memtable_rows, newest_rows};
+use super::tree::{Rows, Run, memtable_rows};
 use crate::digest;
 use crate::memtable::Memtable;
 
@@ -82,13 +83,12 @@ impl Snapshot {
 
     pub fn hash(&self, closing: &AtomicBool) -> Result<(), BadTable> {
         let pacer = self.throttle.as_ref().map(|throttle| RefCell::new(throttle.pacer(closing)));
-        let mut sources = memtable_rows(&self.memtables, 0);
-        sources.extend(self.runs.iter().map(|run| match &pacer {
+        let rows = newest_rows_of_runs(memtable_rows(&self.memtables, 0), &self.runs, |run| match &pacer {
             Some(pacer) => Box::new(run.tables.iter().flat_map(|table| table.rows_read_back(pacer))) as Rows,
             None => run.all_rows(),
-        }));
+        });
         let (mut sum, mut bytes, mut began) = (0, 0, Instant::now());
-        for row in newest_rows(sources) {
+        for row in rows {
             let row = row?;
             sum = digest::add(sum, &row, self.first_rank, self.marker);
             bytes += ROW_OVERHEAD_BYTES + row.bytes();

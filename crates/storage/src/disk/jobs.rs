@@ -15,6 +15,7 @@ use super::backlog::spill_row;
 use super::digests::Snapshot;
 use super::entry::StoredEntry;
 use super::governor::Purpose;
+use super::large_rows::newest_rows_of_runs;
 use super::log::scrub::{self, Extent};
 use super::mend::{Mended, Mender};
 use super::read_back::{self, Findings, Governed, ReadSpeed, SegmentStart, Throttle};
@@ -264,15 +265,13 @@ impl Jobs {
                 (false, true) => Purpose::Compaction.adopt(),
                 (false, false) => give_way(),
             }
-            let sources = runs.iter().map(|run| counted(run.all_rows(), &compacted_bytes));
+            let rows =
+                newest_rows_of_runs(Vec::new(), &runs, |run| counted(run.all_rows(), &compacted_bytes));
             let after = entry_under(&runs[runs.len() - 1], base);
             let cover =
                 after.zip(runs[0].bounds().map(|it| it.1)).map(|bounds| subject.cover_of_rows(bounds));
-            let compacted = Writer { boundary, is_called_off, ..writer }.write(
-                subject.own(newest_rows(sources.collect())),
-                is_oldest,
-                cover,
-            );
+            let compacted =
+                Writer { boundary, is_called_off, ..writer }.write(subject.own(rows), is_oldest, cover);
             let output = compacted.map(|tables| {
                 let mut run = Run::new(tables, Shadow::default(), runs[0].last_entry)?;
                 if !is_oldest {

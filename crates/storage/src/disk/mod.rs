@@ -28,6 +28,7 @@ mod housekeeping;
 mod identity;
 mod import;
 mod jobs;
+mod large_rows;
 mod layers;
 mod log;
 mod mend;

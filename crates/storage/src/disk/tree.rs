@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::entry::StoredEntry;
 use super::garbage::Space;
+use super::large_rows::newest_rows_of_runs;
 use super::shadow::{ROW_OVERHEAD_BYTES, Shadow};
 use super::split::Clip;
 use super::table::{BadTable, Table, TableCache, TableKey, TableMeta, TablesByNumber};
@@ -218,9 +219,9 @@ impl Tree {
 
     /// Memtables give all their rows of that rank.
     fn rows_from<'a>(&'a self, rank: u64, key: &'a [u8]) -> impl Iterator<Item = Result<Row, BadTable>> {
-        let mut sources = memtable_rows(&self.memtables, rank);
-        sources.extend(self.runs.iter().map(|run| run.rows_from(rank, key)));
-        newest_rows(sources)
+        newest_rows_of_runs(memtable_rows(&self.memtables, rank), &self.runs, move |run| {
+            run.rows_from(rank, key)
+        })
     }
 
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
@@ -295,6 +296,13 @@ pub fn memtable_rows(memtables: &[Arc<Memtable>], rank: u64) -> Vec<Rows<'_>> {
 ///
 /// Every row is checked as it is given or dropped, and at the end those must sum to what the sources gave.
 pub fn newest_rows<'a>(sources: Vec<Rows<'a>>) -> impl Iterator<Item = Result<Row, BadTable>> {
+    newest_rows_by_source(sources).map(|row| row.map(|(row, _)| row))
+}
+
+/// The same, each with the place of its source.
+pub fn newest_rows_by_source<'a>(
+    sources: Vec<Rows<'a>>,
+) -> impl Iterator<Item = Result<(Row, usize), BadTable>> {
     use itertools::Itertools;
     type Aged = Result<(Row, usize), BadTable>;
     fn order((row, age): &(Row, usize)) -> (u64, &[u8], usize) {
@@ -316,8 +324,8 @@ pub fn newest_rows<'a>(sources: Vec<Rows<'a>>) -> impl Iterator<Item = Result<Ro
             row.check();
             inside.set(inside.get().wrapping_sub(row.term()));
         };
-        let newest = match rows.next() {
-            Some(Ok((row, _))) => row,
+        let (newest, source) = match rows.next() {
+            Some(Ok(newest)) => newest,
             Some(Err(bad)) => return Some(Err(bad)),
             None => {
                 hashed::check(inside.get() == 0);
@@ -330,7 +338,7 @@ pub fn newest_rows<'a>(sources: Vec<Rows<'a>>) -> impl Iterator<Item = Result<Ro
             leave(&older);
         }
         leave(&newest);
-        Some(Ok(newest))
+        Some(Ok((newest, source)))
     })
 }
 
