@@ -12,6 +12,7 @@ use super::DiskStore;
 use super::compactions::Activity;
 use super::jobs::{FlushInput, FlushPlan, Flushed, Lane, Subject};
 use super::log::record::Record;
+use super::replica::Stamp;
 use super::split::Clip;
 use super::table::Fault;
 use super::tree::Run;
@@ -206,9 +207,14 @@ impl DiskStore {
 
     fn next_in_sweep(&mut self) -> Option<ShardId> {
         let flushes = &mut self.flushes;
-        let left =
+        let mut left =
             self.summaries.by_oldest.iter().take_while(|(oldest, _)| oldest.clock < flushes.sweep_began);
-        let next = left.map(|&(_, shard)| shard).find(|shard| !self.replicas[shard].flushing);
+        // Uncommitted entries are logged again only to leave a segment that can then go.
+        let is_due = |(oldest, shard): &&(Stamp, ShardId)| {
+            let replica = &self.replicas[shard];
+            !replica.flushing && oldest.segment + 1 < self.log.segment || replica.is_worth_a_flush()
+        };
+        let next = left.find(is_due).map(|&(_, shard)| shard);
         next.filter(|_| self.clock >= flushes.next_in_sweep)
             .inspect(|_| flushes.next_in_sweep += flushes.sweep_step)
     }

@@ -131,10 +131,14 @@ fn a_store_that_starts_with_no_free_byte_gives_up_its_mirrors_and_frees_itself()
 fn a_flush_waits_while_it_would_log_far_more_again_than_it_frees() {
     let home = Home::in_memory();
     let mut running = home.open(Limits { segment_bytes: 64 << 20, ..LIMITS });
+    // After the first sweep, the next waits for half of the window.
+    (0..KEYS).for_each(|key| _ = write(&mut running, key));
+    flush_all(&mut running);
     write(&mut running, 0);
+    let (shard, log) = (shard_of(0), running.store.state(shard_of(0)).log.clone());
     let entry = |index| put(at(1, index), "key", Some(noise(index, VALUE_BYTES).into()));
-    // This is a third of the window, at which a shard is flushed, and less than a first sweep may wait for.
-    running.store.append(shard_of(0), &Vec::from_iter((2..30).map(entry)));
+    // This is a third of the window, at which a shard is flushed.
+    running.store.append(shard, &Vec::from_iter((log.last().index + 1..).take(28).map(entry)));
     running.sync();
-    assert!(!running.store.is_flushing(shard_of(0)) && home.files("table").is_empty());
+    assert!(!running.store.is_flushing(shard) && running.store.state(shard).log.base == log.base);
 }
