@@ -49,6 +49,8 @@ pub struct Floor {
     clock: u64,
     is_freeing: bool,
     pub shortage: Shortage,
+    /// In this shortage.
+    has_warned: Cell<bool>,
     /// When a write was last turned away, or the disk was found that short, for each shortage.
     signs: [Cell<Option<Instant>>; 2],
     /// For each shortage too, the most room that a primary's write has lacked, and when.
@@ -133,6 +135,9 @@ impl DiskStore {
             && (is_small || floor.unwritten + floor.unflushed + logged <= 2 * self.resting_bytes());
         let fits_beside =
             |parts| floor.free >= floor.unwritten + logged + running + bytes + self.reserve(parts);
+        if !is_small && !fits_beside(3) && !floor.has_warned.replace(true) {
+            tracing::error!("the disk is full, and writes wait until space is freed");
+        }
         match taker {
             Taker::Primary => is_resting && fits_beside(if is_small { 4 } else { 32 }),
             Taker::Follower => is_resting && (is_small || fits_beside(3)),
@@ -156,6 +161,7 @@ impl DiskStore {
             needed.get_mut().take_if(|(_, time)| time.elapsed() >= SHORTAGE_LASTS);
         }
         self.floor.shortage = self.floor.shortage_by_signs();
+        *self.floor.has_warned.get_mut() &= self.floor.shortage != Shortage::None;
     }
 
     pub(super) fn is_short_of_room(&self) -> bool {
