@@ -33,5 +33,4 @@ Each of a pool's writes is hashed and takes a lock, which wasn't timed. A resend
 - A client stands still for its whole timeout with a prompt reply in its buffer. That looks like a program that writes, sleeps and exits, whose next run would be refused with no fault.
 - Other libraries' writes aren't remembered. A stream has no pipeline's end to forget them at, and Jedis closes every connection by a reset.
 
-The first of those shows in `stalled_link_doubles_a_pipelines_head`. At a load of 160 to 200 it doubled both `INCR`s in two runs of seven. Its proxy frees the old connection and the new one at the same moment, and the old one's end lies behind
-megabytes. Until that end comes, the gateway sees a client that was answered and is sending again, and another client with equal writes. We read that from the code, and took no capture. The manual lists it among what no server can prevent.
+We first took the failures of `stalled_link_doubles_a_pipelines_head` for that race, from the code alone. A capture showed that the gateway had [forgotten a short head](bugs/short-head-is-forgotten.md).

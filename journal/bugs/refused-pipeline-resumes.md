@@ -21,3 +21,4 @@ The silence now begins no earlier than the last read that filled its buffer. The
 
 **Once more, at 4ab60a8b.** At a load of 200, one pipeline of the script had 3 `OK`, 2,565 refusals and 17,432 `OK`. The refusals end after 7 MB, which is about what the sockets hold. That fits a starved sender that didn't wake
 for 750 ms once they had drained, which is the case that is left. We didn't time the sender, so it isn't proved.
+Captures later proved it, and showed that the gateway [could have told](pipeline-resumes-before-its-refusals-are-read.md).

@@ -240,6 +240,11 @@ impl Session {
         (self.refusal, self.transaction) = (Some(error), None);
     }
 
+    /// Undoes [`Self::refuse_all`], for a caller that must see which requests it refuses.
+    pub fn end_refusal(&mut self) {
+        self.refusal = None;
+    }
+
     fn sender(&self) -> Sender {
         if self.login.is_none() {
             Sender::Stranger

@@ -291,6 +291,11 @@ impl<S: Socket> Connection<S> {
             } else if let Some(silence) = self.socket.silence().ok().filter(|silence| *silence < needed) {
                 self.found_empty_at = Time::ZERO;
                 return Some(now + needed - silence);
+            } else if departure.state == State::Refusing
+                && let end = self.end_of_pipeline(due, now)
+                && end > now
+            {
+                return Some(end);
             }
         }
         (departure.state, departure.is_a_stream) = (State::Sealed, needed.is_zero());

@@ -33,7 +33,8 @@ impl<S: Socket> Connection<S> {
             return;
         }
         self.replies.drop_long();
-        let has_more = self.is_in_a_pipeline || self.may_be_cut && now < self.last_read + LONGEST_QUIET;
+        let has_more =
+            self.is_in_a_pipeline || self.last_pipeline.may_be_cut() && now < self.last_read + LONGEST_QUIET;
         if has_more && !self.library.resends_only_unanswered {
             self.refuse_and_dismiss(dismissal, now);
         } else {
@@ -86,8 +87,12 @@ impl<S: Socket> Connection<S> {
                 true => LONGEST_STREAM,
                 false => LONGEST_PIPELINE,
             };
-            let end = quiet_at.min(since + longest);
-            if end > now {
+            let end = self.end_of_pipeline(quiet_at, now).min(since + longest);
+            if end > now && self.parting.is_none() {
+                return Some(end);
+            } else if self.begin_parting(now)
+                && let Some(end) = self.review_parting(now)
+            {
                 return Some(end);
             }
             self.end_dismissed();

@@ -3,21 +3,45 @@
 //! Its client may have sent later requests to another gateway meanwhile, and the earlier ones can still be on their way
 //! here for any time. So **a connection that is older than a freeze starts nothing more**. Closing it would make its
 //! library send those requests again, so its next pipeline is refused first, whenever that comes.
+//!
+//! A stream of unawaited calls has no end, so some of its calls *cross* the close. Their library resends them behind later ones.
+//! So the gateway ends only its own stream, reads those calls, and refuses their resends.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use ebb_protocol::Time;
+use ebb_protocol::operation::Operation;
+use ebb_resp::Request;
 
-use super::{Connection, Dismissal, Socket};
+use super::arrival::digest;
+use super::verdict::Gate;
+use super::{Backend, Connection, Dismissal, Socket};
 use crate::forward::LONGEST_LIFETIME;
 use crate::moves::FREEZE;
 
 /// How often a thread that serves connections must run, so that a sleep isn't taken for a freeze.
 const BEAT: Duration = Duration::from_secs(1);
+/// For every thread to see which of its connections were given up in a freeze. The last refusal is withheld for longer anyway.
+const TO_SEE_ENDS: Duration = Duration::from_millis(500);
 const FROZEN: Dismissal = Dismissal {
     refusal: "UNCERTAIN not run, though later requests may have: the gateway stood still",
     farewell: None,
 };
+
+const CROSSED: &[u8] =
+    b"-UNCERTAIN not run, though later requests may have: an equal write was left unanswered when the gateway stood still\r\n";
+/// A client that keeps its end open for longer than this after the gateway's is closed outright.
+const TO_CLOSE: Duration = Duration::from_secs(5);
+/// A library resends its crossing calls on a connection that is younger than this.
+const RESENDS_WITHIN: Duration = Duration::from_secs(15);
+
+/// A dismissed stream, once it has had its last refusal.
+#[derive(Clone, Copy)]
+pub(super) struct Parting {
+    since: Time,
+    has_ended_its_stream: bool,
+}
 
 // The writes that were under way before a freeze can be given up at its end.
 const _: () = assert!(LONGEST_LIFETIME.as_millis() < FREEZE.as_millis());
@@ -60,6 +84,55 @@ impl<S: Socket> Connection<S> {
         if self.has_stood_still && self.dismissal.is_none() {
             self.refuse_and_dismiss(FROZEN, now);
         }
+    }
+
+    /// Due when its dismissal's refusals are over. Returns whether it is read on for crossing calls.
+    pub(super) fn begin_parting(&mut self, now: Time) -> bool {
+        let is_frozen = self.dismissal().is_some_and(|it| it.refusal == FROZEN.refusal);
+        if is_frozen && self.is_its_clients_only() && self.parting.is_none() {
+            self.parting = Some(Parting { since: now, has_ended_its_stream: false });
+            self.session.end_refusal();
+            self.replies.release_refusal();
+        }
+        self.parting.is_some()
+    }
+
+    /// Returns when to look again, or `None` if the connection is to end.
+    pub(super) fn review_parting(&mut self, now: Time) -> Option<Time> {
+        let is_answered = self.replies.awaits_none() && self.replies.output.is_empty();
+        let parting = self.parting.as_mut()?;
+        if is_answered && !std::mem::replace(&mut parting.has_ended_its_stream, true) {
+            self.socket.end_stream().ok()?;
+        }
+        Some(parting.since + TO_CLOSE).filter(|end| now < *end)
+    }
+
+    /// For a request of a parting connection, which gets no reply.
+    pub(super) fn note_crossing(&mut self, request: &Request, backend: &mut impl Backend) {
+        if request.may_write() {
+            let (caller, digest) = (self.caller(backend.source()), digest(&request.commands()));
+            backend
+                .moves(|moves, now| moves.missed_replies.add(caller, vec![digest], Default::default(), now));
+        }
+    }
+
+    /// Due for each request that is about to start.
+    pub(super) fn gate_crossed(&self, request: &Request, backend: &mut impl Backend, now: Time) -> Gate {
+        if !(now < self.opened + RESENDS_WITHIN && self.is_its_clients_only() && request.may_write()) {
+            return Gate::Open;
+        }
+        let caller = self.caller(backend.source());
+        let has_crossed = backend.moves(|moves, now| {
+            let missed = &mut moves.missed_replies;
+            missed.has_any(caller, now) && missed.take(caller, digest(&request.commands()), now)
+        });
+        if has_crossed { Gate::SendAway(Bytes::from_static(CROSSED)) } else { Gate::Open }
+    }
+
+    /// Whether its refusal must wait, since it may be resending a write whose first connection's end has yet to be read.
+    pub(super) fn awaits_other_ends(&self, now: Time) -> bool {
+        let is_early = self.dismissal.is_some_and(|(_, since)| now < since + TO_SEE_ENDS);
+        is_early && self.has_stood_still && self.current_library().is_pooled
     }
 }
 

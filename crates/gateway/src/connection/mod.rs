@@ -49,6 +49,7 @@ use self::closing::Closing;
 use self::departure::Departure;
 pub use self::departure::TO_READ_REPLIES;
 pub use self::dismissal::Dismissal;
+use self::freezes::Parting;
 pub use self::freezes::Pulse;
 use self::gate::Deferred;
 use self::gathering::Gathering;
@@ -120,8 +121,6 @@ pub struct Connection<S> {
     session: Session,
     /// It was known to have sent more than the last burst.
     is_in_a_pipeline: bool,
-    /// The network may have cut its last burst from a longer pipeline.
-    may_be_cut: bool,
     /// It has just come from the gateway's predecessor, and nobody read it on its way.
     was_in_transit: bool,
     /// It is older than a freeze of its gateway.
@@ -171,6 +170,7 @@ pub struct Connection<S> {
     closing: Closing,
     /// And since when.
     dismissal: Option<(Dismissal, Time)>,
+    parting: Option<Parting>,
 }
 
 impl<S> Connection<S> {
@@ -195,7 +195,6 @@ impl<S> Connection<S> {
             has_left: false,
             hold: Hold::default(),
             is_in_a_pipeline: false,
-            may_be_cut: false,
             was_in_transit: false,
             has_stood_still: false,
             has_sent_a_write: false,
@@ -232,6 +231,7 @@ impl<S> Connection<S> {
             departure: None,
             closing: Closing::default(),
             dismissal: None,
+            parting: None,
         }
     }
 
@@ -284,7 +284,8 @@ impl<S> Connection<S> {
 
     fn has_hung_up_late(&self, now: Time) -> bool {
         let was_held = self.hold.since.is_some_and(|since| now > since + HALF_CLOSE_WITHIN);
-        self.has_hung_up && (self.library.times_out || was_held) && !self.closing.has_ended_its_stream()
+        let was_asked_to = self.closing.has_ended_its_stream() || self.parting.is_some();
+        self.has_hung_up && (self.library.times_out || was_held) && !was_asked_to
     }
 
     /// Whether closing it could make its library send a write again. redis-py resends even those that were answered,

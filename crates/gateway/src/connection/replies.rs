@@ -206,7 +206,7 @@ impl Replies {
     pub fn push_refusal(&mut self, error: &'static str, is_withheld: bool) {
         self.withholds = is_withheld;
         match self.places.back_mut() {
-            Some(Place::Refused(count, _)) => *count += 1,
+            Some(Place::Refused(count, last)) if *last == error => *count += 1,
             _ => self.places.push_back(Place::Refused(1, error)),
         }
         self.refill_output();

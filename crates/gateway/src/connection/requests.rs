@@ -4,7 +4,6 @@ use ebb_protocol::Time;
 use ebb_protocol::operation::Operation;
 use ebb_resp::{Request, Step};
 
-use super::departure::WHOLE_SEND_BYTES;
 use super::gate::{CUT_OFF, OLD_MAP};
 use super::hold::Hold;
 use super::input::Input;
@@ -35,7 +34,7 @@ impl<S: Socket> Connection<S> {
         let was_at_rest = !self.is_in_a_pipeline && self.replies.awaits_none();
         if was_at_rest {
             self.replies.begin_pipeline();
-            self.last_pipeline.has_caught_up = true;
+            self.last_pipeline.end_part();
         }
         let since = self.waits_since(now);
         let (mut steps, taken_before) = (0, self.taken);
@@ -43,6 +42,7 @@ impl<S: Socket> Connection<S> {
             let (before, viewer) = (self.input.len(), backend.viewer(&self.session));
             let begins_a_send =
                 before == self.last_read_bytes && self.session.is_at_rest() && self.deferred.is_none();
+            let was_deferred = self.deferred.is_some();
             let (step, came) = match self.deferred.take() {
                 Some(deferred) => (Some(Step::Run(deferred.request)), deferred.since),
                 None => (self.session.next(self.input.front(), &backend.front(viewer)), since),
@@ -68,8 +68,11 @@ impl<S: Socket> Connection<S> {
             };
             let has_a_command = step.is_some();
             match step {
-                None => self.drop_refused_part(backend),
-                Some(_) if self.dismissal.is_some() => self.push_refusal(backend),
+                Some(Step::Run(request)) if self.parting.is_some() => self.note_crossing(&request, backend),
+                _ if self.parting.is_some() => {}
+                None => self.drop_refused_part(backend, now),
+                Some(Step::Run(request)) if self.awaits_other_ends(now) => self.defer(request, came, now),
+                Some(_) if self.dismissal.is_some() => self.push_refusal(None, backend, now),
                 Some(Step::Reply(reply)) if !self.is_refusing() || is_small(&reply) => {
                     self.note_end_of_loan(backend, now);
                     self.note_hints(backend);
@@ -80,7 +83,10 @@ impl<S: Socket> Connection<S> {
                     self.replies.push(reply);
                     self.end();
                 }
-                Some(_) if self.is_refusing() => self.push_refusal(backend),
+                Some(Step::Run(request)) if self.is_refusing() => {
+                    self.push_refusal(Some(&request), backend, now)
+                }
+                Some(_) if self.is_refusing() => self.push_refusal(None, backend, now),
                 Some(Step::Reply(_)) => unreachable!("it was pushed or refused"),
                 Some(Step::Inspect(inspection)) => backend.inspect(self.replies.reserve_window(), inspection),
                 // Its client has two masters, and may add their counts up.
@@ -88,7 +94,9 @@ impl<S: Socket> Connection<S> {
                 Some(Step::CountKeys) if self.may_count_twice(backend) => self.replies.push(OVERTAKEN.into()),
                 Some(Step::CountKeys) => backend.count_keys(self.replies.reserve(0, false)),
                 Some(Step::Run(mut request)) => {
-                    match self.decide(&mut request, begins_a_send, backend, came, now) {
+                    let gate = self.decide(&mut request, begins_a_send, backend, came, now);
+                    let since = if was_deferred { self.waits_since_deferral(came).min(since) } else { since };
+                    match self.overrule_for_a_resend(gate, &request, backend, now) {
                         Gate::Open if request.needs_a_join() => {
                             let (parts, join) = request.split();
                             self.replies.join(parts.len(), join);
@@ -100,7 +108,10 @@ impl<S: Socket> Connection<S> {
                         Gate::Open => burst.push(self.submission(request, since, now)),
                         Gate::Wait => self.defer(request, came, now),
                         Gate::Close => self.end(),
-                        Gate::Refuse => self.replies.push_refusal(CUT_OFF, true),
+                        Gate::Refuse => {
+                            let doubt = self.doubt_of_refusal(Some(&request), backend, now);
+                            self.replies.push_refusal(doubt.unwrap_or(CUT_OFF), true);
+                        }
                         // A client that followed a redirect would run its transaction with no watch.
                         Gate::Redirect(target) => match request.aborted_reply() {
                             Some(reply) => self.replies.push(reply),
@@ -130,7 +141,7 @@ impl<S: Socket> Connection<S> {
         }
         let is_lone = was_at_rest && steps == 1 && !more_follows;
         if steps > 0 {
-            self.may_be_cut = !(is_lone || was_at_rest && self.last_read_bytes <= WHOLE_SEND_BYTES);
+            self.last_pipeline.note_burst(was_at_rest, is_lone, self.last_read_bytes);
         }
         if burst.is_empty() && self.replies.awaits_none() {
             return;
@@ -185,15 +196,29 @@ impl<S: Socket> Connection<S> {
         }
     }
 
-    fn drop_refused_part(&mut self, backend: &mut impl Backend) {
-        if self.is_refusing() && self.session.drop_unfinished(ALLOWANCE, NO_ROOM) {
-            self.push_refusal(backend);
+    /// The same for a request that came at `came`, and has waited at the gate. Its client's timeout has run meanwhile.
+    fn waits_since_deferral(&self, came: Time) -> Time {
+        let library = self.current_library();
+        if library.longest_wait_in_a_move() > library.patience.usual {
+            // ioredis 5 has no timeout, and a stopover outlasts its patience.
+            Time::MAX
+        } else if library.patience.is_renewed {
+            came.max(self.last_written)
+        } else {
+            came
         }
     }
 
-    fn push_refusal(&mut self, backend: &mut impl Backend) {
+    fn drop_refused_part(&mut self, backend: &mut impl Backend, now: Time) {
+        if self.is_refusing() && self.session.drop_unfinished(ALLOWANCE, NO_ROOM) {
+            self.push_refusal(None, backend, now);
+        }
+    }
+
+    fn push_refusal(&mut self, request: Option<&Request>, backend: &mut impl Backend, now: Time) {
         backend.metrics().cluster_down += 1;
-        let error = self.dismissal().map(|it| it.refusal).or(self.hold.refusal);
+        let doubt = self.doubt_of_refusal(request, backend, now);
+        let error = doubt.or(self.dismissal().map(|it| it.refusal)).or(self.hold.refusal);
         self.replies.push_refusal(error.unwrap_or(NO_ROOM), self.withholds_a_refusal());
     }
 

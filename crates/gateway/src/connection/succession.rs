@@ -17,6 +17,7 @@ use super::greeting::Greeting;
 use super::library::Library;
 use super::lost_watches::{PassedWatches, Watching};
 use super::replies::NO_ROOM;
+use super::resending::PassedPipeline;
 use super::watching::RedirectedWatches;
 use super::{Connection, PAUSE};
 use crate::moves::{Introduction, Moves};
@@ -62,6 +63,8 @@ pub struct Snapshot {
     /// A socket that is reset on its way no longer says.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) source: Option<Source>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pipeline: Option<Box<PassedPipeline>>,
     #[serde(skip)]
     unparsed: Bytes,
     #[serde(skip)]
@@ -89,6 +92,9 @@ impl Snapshot {
         connection.note_inherited_watches(source, moves, now);
         connection.has_left = true;
         connection.lose_watches(source, true, moves, now);
+        if let Some((caller, writes)) = connection.take_missed_writes(source, |()| true, now) {
+            moves.missed_replies.add(caller, writes, Default::default(), now);
+        }
     }
 }
 
@@ -98,6 +104,11 @@ impl<S> Connection<S> {
     /// A hand-over, or the pipeline of a client that has one timeout for all of it, may end here unless it `is_overdue`.
     pub fn prepare_to_move(&mut self, is_overdue: bool) -> bool {
         self.has_left |= self.closing.has_ended_its_stream();
+        // It may never read its refusals. The successor goes on refusing, but can't take one that is withheld.
+        let is_silent = self.needs_bytes && !self.is_readable;
+        if is_overdue && is_silent && self.library.is_pooled && self.dismissal.is_none() {
+            self.replies.release_refusal();
+        }
         let has_more = self.is_in_a_pipeline && (self.is_readable || !self.input.is_empty());
         let had_better_stay = self.has_hung_up
             || self.departure.is_some()
@@ -146,6 +157,7 @@ impl<S> Connection<S> {
         }
         let is_greeted = self.greeting.is_awaited() || self.greeting.is_pipelined();
         let snapshot = Snapshot {
+            pipeline: self.pass_pipeline_on(now),
             has_run_requests: self.has_run_requests(),
             is_refusing: self.is_refusing(),
             is_strandable: self.is_strandable(),
@@ -204,6 +216,7 @@ impl<S> Connection<S> {
         [self.is_ending, self.input.is_complete] = [snapshot.is_input_complete; 2];
         // A request of no bytes would count as past every barrier.
         self.bytes_read = snapshot.unparsed.len() as u64 + u64::from(self.deferred.is_some());
+        self.bytes_read += snapshot.pipeline.map_or(0, |passed| self.inherit_pipeline(*passed, now));
         self.needs_bytes = snapshot.unparsed.is_empty();
         if snapshot.has_run_requests {
             // It stands for those, and adds nothing to the output.

@@ -17,6 +17,8 @@ use crate::ranking::Source;
 pub trait Socket: Read + Write {
     /// How long ago its latest bytes arrived, whether or not they have been read.
     fn silence(&self) -> io::Result<Duration>;
+    /// Whether its client's machine has yet to take some of what was written.
+    fn has_undelivered_bytes(&self) -> bool;
     /// The size of a full segment on its path.
     fn segment_bytes(&self) -> io::Result<usize>;
     /// Its client can still send. Whatever is written from now on is dropped.

@@ -88,14 +88,15 @@ impl<S: Socket> Connection<S> {
         }
     }
 
-    /// Refusing is faster than sending, so an empty socket doesn't show that a pipeline has ended. A silence does, and
-    /// as the last reply is withheld until then, no later pipeline is taken for part of this one.
+    /// Refusing is faster than sending, so an empty socket doesn't show that a pipeline has ended. The last reply is
+    /// withheld until it has, so no later pipeline is taken for part of this one. A dismissal ends its own refusal.
     fn review_refusal(&mut self, now: Time) -> Option<Time> {
         let has_caught_up = self.needs_bytes && (!self.is_readable || self.is_ending);
-        if !(self.is_refusing() && self.library.is_pooled && has_caught_up) {
+        let is_dismissed = self.dismissal.is_some() && !self.is_ending;
+        if !(self.is_refusing() && self.library.is_pooled && has_caught_up) || is_dismissed {
             return None;
         }
-        let end = self.last_arrival + LONGEST_QUIET;
+        let end = self.end_of_pipeline(self.last_arrival + LONGEST_QUIET, now);
         if end <= now {
             self.replies.release_refusal();
             if self.has_no_backlog() {

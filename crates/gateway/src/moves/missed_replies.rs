@@ -2,11 +2,15 @@
 //!
 //! A resend has the same bytes as a new write. But a gateway that lives sees the connection end before its replies can have
 //! been read. It then refuses that caller's next equal writes, so a wrong guess costs only an error.
+//!
+//! In an upgrade two processes serve the port, and a resend may reach the one that didn't see that end. So they share a log.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io::{Read, Write};
 use std::time::Duration;
 
 use ebb_protocol::Time;
+use serde::{Deserialize, Serialize};
 
 use super::letter::Caller;
 use crate::forward::Unsettled;
@@ -20,45 +24,136 @@ struct Missed {
     /// How many writes had each digest.
     counts: HashMap<u64, u32>,
     until: Time,
-    /// Of each connection, with when they expire.
-    strays: Vec<(Unsettled, Time)>,
+    /// Of each connection, with when they expire. Those of another process show nothing before then.
+    strays: Vec<(Option<Unsettled>, Time)>,
+}
+
+/// A line of JSON in the log. Its times count from when it is read, which errs on the safe side.
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    is_successors: bool,
+    caller: Caller,
+    digests: Vec<u64>,
+    resent_within: Duration,
+    strays_life: Duration,
+}
+
+struct Log {
+    is_successors: bool,
+    reader: Box<dyn Read + Send>,
+    appender: Box<dyn Write + Send>,
+    /// The start of a line that the other process is writing.
+    unparsed: Vec<u8>,
+}
+
+impl Log {
+    fn append(&mut self, entry: &Entry) {
+        // The first newline ends a line that a full disk has cut short.
+        let line = format!("\n{}\n", serde_json::to_string(entry).expect("it has no map"));
+        let _ = self.appender.write_all(line.as_bytes());
+    }
+
+    fn read_others(&mut self) -> Vec<Entry> {
+        let _ = self.reader.read_to_end(&mut self.unparsed);
+        let Some(end) = self.unparsed.iter().rposition(|byte| *byte == b'\n') else { return Vec::new() };
+        let whole = self.unparsed.drain(..=end);
+        let lines = whole.as_slice().split(|byte| *byte == b'\n');
+        let entries = lines.filter_map(|line| serde_json::from_slice::<Entry>(line).ok());
+        entries.filter(|entry| entry.is_successors != self.is_successors).collect()
+    }
 }
 
 #[derive(Default)]
-pub struct MissedReplies(BTreeMap<Caller, Missed>);
+pub struct MissedReplies {
+    callers: BTreeMap<Caller, Missed>,
+    log: Option<Log>,
+}
 
 impl MissedReplies {
     pub fn add(
         &mut self,
         caller: Caller,
         digests: Vec<u64>,
-        (strays, life): (Unsettled, Duration),
+        (strays, strays_life): (Unsettled, Duration),
         now: Time,
     ) {
-        self.0.retain(|_, missed| now < missed.until);
-        let room = MOST_MISSED.saturating_sub(self.0.values().map(|missed| missed.counts.len()).sum());
-        let missed = self.0.entry(caller).or_default();
-        missed.until = now + RESENT_WITHIN;
+        let is_successors = self.log.as_ref().is_some_and(|log| log.is_successors);
+        let entry = Entry { is_successors, caller, digests, resent_within: RESENT_WITHIN, strays_life };
+        self.log.iter_mut().for_each(|log| log.append(&entry));
+        self.insert(entry, Some(strays), now);
+    }
+
+    fn insert(&mut self, entry: Entry, strays: Option<Unsettled>, now: Time) {
+        self.callers.retain(|_, missed| now < missed.until);
+        let room = MOST_MISSED.saturating_sub(self.callers.values().map(|missed| missed.counts.len()).sum());
+        let missed = self.callers.entry(entry.caller).or_default();
+        missed.until = missed.until.max(now + entry.resent_within);
         missed.strays.retain(|(_, expiry)| now < *expiry);
-        missed.strays.push((strays, now + life));
-        digests.into_iter().take(room).for_each(|digest| *missed.counts.entry(digest).or_default() += 1);
+        missed.strays.push((strays, now + entry.strays_life));
+        entry.digests.into_iter().take(room).for_each(|it| *missed.counts.entry(it).or_default() += 1);
+    }
+
+    /// From now on it adds what it knows to a log, and reads the other process's entries before each answer.
+    pub fn share(
+        &mut self,
+        is_successors: bool,
+        reader: impl Read + Send + 'static,
+        appender: impl Write + Send + 'static,
+        now: Time,
+    ) {
+        self.end_sharing(now);
+        let mut log = Log {
+            is_successors,
+            reader: Box::new(reader),
+            appender: Box::new(appender),
+            unparsed: Vec::new(),
+        };
+        for (&caller, Missed { counts, until, .. }) in self.callers.iter().filter(|(_, it)| now < it.until) {
+            let digests =
+                counts.iter().flat_map(|(it, count)| std::iter::repeat_n(*it, *count as usize)).collect();
+            let strays_life =
+                self.unsettled(caller, now).iter().map(|(_, life)| *life).max().unwrap_or_default();
+            log.append(&Entry { is_successors, caller, digests, resent_within: *until - now, strays_life });
+        }
+        self.log = Some(log);
+    }
+
+    /// Due once the other process has no connection left.
+    pub fn end_sharing(&mut self, now: Time) {
+        self.catch_up(now);
+        self.log = None;
+    }
+
+    fn catch_up(&mut self, now: Time) {
+        for entry in self.log.as_mut().map(Log::read_others).unwrap_or_default() {
+            self.insert(entry, None, now);
+        }
+    }
+
+    /// Whether some write of the caller may be a resend.
+    pub fn has_any(&mut self, caller: Caller, now: Time) -> bool {
+        self.catch_up(now);
+        self.callers.get(&caller).is_some_and(|missed| now < missed.until && !missed.counts.is_empty())
     }
 
     /// Whether a write may be a resend. Each missed reply accounts for one.
     pub fn take(&mut self, caller: Caller, digest: u64, now: Time) -> bool {
-        let Some(missed) = self.0.get_mut(&caller) else { return false };
+        self.catch_up(now);
+        let Some(missed) = self.callers.get_mut(&caller) else { return false };
         let count = missed.counts.remove(&digest).filter(|_| now < missed.until);
         missed.counts.extend(count.filter(|count| *count > 1).map(|count| (digest, count - 1)));
         if missed.until <= now {
-            self.0.remove(&caller);
+            self.callers.remove(&caller);
         }
         count.is_some()
     }
 
     /// Its missed writes that can still take effect, with for how long.
-    pub fn unsettled(&self, caller: Caller, now: Time) -> Vec<(Unsettled, Duration)> {
-        let all = self.0.get(&caller).into_iter().flat_map(|missed| &missed.strays);
-        let alive = all.filter(|(strays, expiry)| now < *expiry && strays.strong_count() > 0);
+    pub fn unsettled(&self, caller: Caller, now: Time) -> Vec<(Option<Unsettled>, Duration)> {
+        let all = self.callers.get(&caller).into_iter().flat_map(|missed| &missed.strays);
+        let alive = all.filter(|(strays, expiry)| {
+            now < *expiry && strays.as_ref().is_none_or(|it| it.strong_count() > 0)
+        });
         alive.map(|(strays, expiry)| (strays.clone(), *expiry - now)).collect()
     }
 }
@@ -79,5 +174,23 @@ mod tests {
         assert!(!missed.take(other, 7, Time::ZERO));
         assert_eq!([9, 7, 7, 7].map(|it| missed.take(caller, it, Time::ZERO)), [false, true, true, false]);
         assert!(!missed.take(caller, 8, RESENT_WITHIN));
+    }
+
+    #[test]
+    fn either_process_of_an_upgrade_stops_the_resend_of_what_the_other_saw_given_up() {
+        let (caller, now) = (Caller { source: [10, 0, 0, 1].into(), library: 1 }, Time::ZERO);
+        let [mut old, mut new] = <[MissedReplies; 2]>::default();
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let appender = || std::fs::File::options().append(true).open(&log).unwrap();
+        old.add(caller, vec![1, 1], Default::default(), now);
+        old.share(false, log.reopen().unwrap(), appender(), now);
+        new.share(true, log.reopen().unwrap(), appender(), now);
+        appender().write_all(b"{\"cut short").unwrap();
+        new.add(caller, vec![2], Default::default(), now);
+        assert_eq!([2, 2].map(|it| old.take(caller, it, now)), [true, false]);
+        old.add(caller, vec![3], (Default::default(), Duration::from_secs(3)), now);
+        new.end_sharing(now);
+        assert_eq!([1, 1, 1, 3].map(|it| new.take(caller, it, now)), [true, true, false, true]);
+        assert_eq!(new.unsettled(caller, now).len(), 1);
     }
 }

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{join, join_all, join4};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::info;
 
 use super::Event;
@@ -25,6 +25,8 @@ const STEP: Duration = Duration::from_millis(10);
 const SEALED_STEP: Duration = Duration::from_millis(50);
 /// A hand-over waits no longer for a gateway to take its first introductions.
 const INTRODUCE_WITHIN: Duration = Duration::from_millis(300);
+/// Nor any longer, in all, for its clients' next gateways to take its scripts. That is part of the time that a seal may take.
+const SCRIPTS_WITHIN: Duration = Duration::from_secs(1);
 const MOST_REPLY_BYTES: u64 = 1 << 20;
 
 pub fn start(contacts: &Arc<Contacts>, is_sealed: bool) -> impl Future<Output = ()> + use<> {
@@ -62,7 +64,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
     contacts.set_leaving(first.is_some());
     let (started, mut requests, mut spreads) = (Instant::now(), contacts.asked.subscribe(), 0);
     let (mut current, mut has_had_clients) = (first.map(|first| (Purpose::Seal, first)), false);
-    let mut given_scripts = BTreeSet::new();
+    let (mut given_scripts, mut scripts_due) = (BTreeSet::new(), None);
     loop {
         let asked = *requests.borrow_and_update();
         contacts.post.moves(|moves, _| moves.is_cut_off = asked.is_isolated || asked.is_slow);
@@ -89,7 +91,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             info!("hand-over at {from}: {purpose:?}");
             contacts.post.moves(|moves, now| moves.set_handing_over(purpose.is_some(), now));
             contacts.set_leaving(asked.must_lose_its_clients());
-            (has_had_clients, given_scripts) = Default::default();
+            (has_had_clients, given_scripts, scripts_due) = Default::default();
             current = purpose.map(|it| (it, HandOver::new(it, number(), from, started.elapsed())));
         }
         let Some((purpose, work)) = &mut current else {
@@ -109,10 +111,14 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
         }
         let is_awaited = letters.iter().any(|introduction| introduction.is_first);
         let letters = Vec::from_iter(letters.into_iter().map(|introduction| introduction.letter));
-        scripts::send_all(
-            &contacts,
-            letters.iter().map(|it| it.to).filter(|to| given_scripts.insert(*to)).collect(),
-        );
+        let to_give = letters.iter().map(|it| it.to).filter(|to| given_scripts.insert(*to));
+        let (successors, others) =
+            to_give.partition(|to| letters.iter().any(|it| successor(it) == Some(*to)));
+        scripts::send_all(&contacts, others);
+        if let Some(delivery) = scripts::send_all(&contacts, successors) {
+            let _ = timeout_at(*scripts_due.get_or_insert_with(|| Instant::now() + SCRIPTS_WITHIN), delivery)
+                .await;
+        }
         // Some of those gateways may be long gone, so nothing waits for them.
         post(&contacts, contacts.post.moves(|moves, _| moves.copies(&letters)));
         let deliveries = post(&contacts, contacts.post.moves(|moves, now| moves.prepare(letters, now)));
@@ -132,6 +138,10 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             _ = requests.changed() => {}
         }
     }
+}
+
+fn successor(introduction: &Letter) -> Option<SocketAddr> {
+    if let Message::Introduction { successor, .. } = introduction.message { successor } else { None }
 }
 
 /// Some clients read it as a signed number.

@@ -100,7 +100,7 @@ impl Service {
     pub fn set_divided(&self, is_divided: bool) {
         if !is_divided {
             notes::load(&self.contacts);
-            division::remove_receipts(&self.contacts);
+            division::end(&self.contacts);
         }
         self.contacts.post.moves(|moves, _| moves.set_divided(is_divided));
         self.contacts.post.was_divided.notify_one();

@@ -131,6 +131,10 @@ impl Socket for ClientSocket {
         Ok(Duration::from_millis(info(&self.inner)?.tcpi_last_data_recv.into()))
     }
 
+    fn has_undelivered_bytes(&self) -> bool {
+        queued_bytes(&self.inner).is_ok_and(|bytes| bytes > 0)
+    }
+
     /// Under TLS a send is cut after a full record. Where the network has cut it, no length shows that it has ended.
     fn segment_bytes(&self) -> io::Result<usize> {
         let segment = info(&self.inner)?.tcpi_snd_mss;
@@ -166,6 +170,15 @@ fn state(socket: &impl AsRawFd) -> SocketState {
         Ok(CLOSED) | Err(_) => SocketState::Reset,
         Ok(_) => SocketState::HungUp,
     }
+}
+
+/// Those that are unsent or unacknowledged.
+#[allow(unsafe_code)]
+fn queued_bytes(socket: &impl AsRawFd) -> io::Result<libc::c_int> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the kernel writes one `int`.
+    let result = unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    if result == 0 { Ok(bytes) } else { Err(io::Error::last_os_error()) }
 }
 
 #[allow(unsafe_code)]

@@ -22,7 +22,7 @@ pub(crate) fn manage(subcommand: &[u8], arguments: &[Bytes], server: &dyn Server
         }
         // From another gateway, which has compiled them.
         sources if is(subcommand, "keep") && sources.iter().all(|it| it.len() <= MAX_SOURCE_BYTES) => {
-            scripts.inherit([sources.into(), Vec::new()]);
+            scripts.inherit(divide(sources));
             OK
         }
         [_, ..] if is(subcommand, "exists") => Reply::Array(
@@ -40,4 +40,17 @@ pub(crate) fn manage(subcommand: &[u8], arguments: &[Bytes], server: &dyn Server
         [] if is(subcommand, "kill") => Reply::error("NOTBUSY No scripts in execution right now."),
         _ => unknown_subcommand("SCRIPT", subcommand),
     }
+}
+
+/// Into those that were loaded, and those after the last empty word, which were only run.
+fn divide(sources: &[Bytes]) -> [Vec<Bytes>; 2] {
+    let end = sources.iter().rposition(Bytes::is_empty).unwrap_or(sources.len());
+    [sources[..end].into(), sources.get(end + 1..).unwrap_or_default().into()]
+}
+
+#[cfg(test)]
+#[test]
+fn a_gateway_keeps_the_scripts_that_another_has_run_apart_from_the_loaded_ones() {
+    assert_eq!(divide(&["", "a", "", "b"].map(Bytes::from)), [vec!["", "a"], vec!["b"]]);
+    assert_eq!(divide(&["a".into()]), [vec!["a"], vec![]]);
 }

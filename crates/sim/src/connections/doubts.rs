@@ -24,6 +24,7 @@ struct Pair {
     now: Time,
     gateways: [Gateway; 2],
     frozen: Option<usize>,
+    is_stalled: bool,
     store: Store,
     post: Vec<Letter>,
     hand_over: Option<HandOver>,
@@ -34,7 +35,8 @@ impl Pair {
         crate::trace::enter(Time::ZERO, None);
         let gateways = [OLD, NEW].map(|it| Gateway::new(it, Features::default()));
         let (store, post) = Default::default();
-        let mut pair = Self { now: Time::ZERO, gateways, frozen: None, store, post, hand_over: None };
+        let mut pair =
+            Self { now: Time::ZERO, gateways, frozen: None, is_stalled: false, store, post, hand_over: None };
         pair.wait(5000);
         pair
     }
@@ -61,7 +63,7 @@ impl Pair {
                 let letters = self.post.extract_if(.., |letter| letter.to == address(number));
                 letters.for_each(|letter| gateway.moves.borrow_mut().receive(letter, now));
                 self.post.extend(gateway.run_errands(now));
-                gateway.step(&mut self.store, false, now);
+                gateway.step(&mut self.store, self.is_stalled, now);
             }
             if let Some(work) = self.hand_over.as_mut().filter(|_| now.as_millis().is_multiple_of(10)) {
                 let old = &mut self.gateways[OLD];
@@ -174,6 +176,120 @@ fn a_refused_pipeline_stays_refused_if_its_sender_was_only_blocked_by_the_gatewa
     assert!(replies.len() == 1010 && replies.iter().all(|it| is_not_run(it)) && pair.store.is_empty());
 }
 
+/// Its client gives the connection up in the middle of a request.
+fn give_up(pair: &mut Pair, mut line: Line) {
+    line.socket.write_all(b"*2\r\n$4\r\nIN").unwrap();
+    pair.wait(5);
+    drop(line);
+    pair.wait(5);
+}
+
+fn may_have_run(reply: &str) -> bool {
+    reply.starts_with("-UNCERTAIN the same write")
+}
+
+#[test]
+fn a_head_that_came_in_short_parts_runs_once_even_across_an_upgrade() {
+    for (parts, upgrades) in [(2, false), (5, false), (1, true), (5, true)] {
+        let mut pair = Pair::new();
+        let mut first = pair.open(OLD, "redis-py");
+        for _ in 0..parts {
+            first.send(&[(WRITE, None)], pair.now);
+            pair.wait(200);
+        }
+        if upgrades {
+            pair.gateways[OLD].upgrade(pair.now);
+        }
+        give_up(&mut pair, first);
+        let mut second = pair.open(OLD, "redis-py");
+        let replies = pair.ask(&mut second, &vec![WRITE; parts]);
+        assert!(replies.iter().all(|it| may_have_run(it)), "{parts}, {upgrades}: {replies:?}");
+        assert_eq!(pair.last_reply(&mut second, &[WRITE]), format!(":{}\r\n", parts + 1));
+    }
+}
+
+#[test]
+fn a_refused_pipeline_stays_refused_while_its_replies_are_unread() {
+    let mut pair = Pair::new();
+    let mut line = pair.open(OLD, "redis-py");
+    pair.frozen = Some(OLD);
+    line.send(&[(WRITE, None); 1000], pair.now);
+    pair.wait(4000);
+    pair.frozen = None;
+    pair.wait(3000);
+    let replies = pair.ask(&mut line, &[WRITE; 10]);
+    assert!(replies.len() == 1010 && replies.iter().all(|it| is_not_run(it)) && pair.store.is_empty());
+    assert_eq!(pair.last_reply(&mut line, &[WRITE]), ":1\r\n");
+}
+
+#[test]
+fn no_refusal_says_that_a_resend_has_not_run() {
+    // The shortest pause makes the gateway refuse what it left unread, and the others are freezes.
+    for pause in [4000, 6000, 40_000] {
+        let mut pair = Pair::new();
+        let [mut second, mut first] = [(); 2].map(|()| pair.open(OLD, "redis-py"));
+        first.send(&[(WRITE, None)], pair.now);
+        pair.wait(5);
+        first.socket.write_all(b"*2\r\n$4\r\nIN").unwrap();
+        pair.wait(5);
+        // In a freeze the gateway gets to the resend before the end of the first connection.
+        let first = (pause > 5000).then_some(first);
+        pair.wait(5);
+        pair.frozen = Some(OLD);
+        drop(first);
+        second.send(&[(WRITE, None)], pair.now);
+        pair.wait(pause);
+        pair.frozen = None;
+        let reply = pair.last_reply(&mut second, &[]);
+        assert!(may_have_run(&reply), "{pause}: {reply}");
+        assert_eq!(pair.store.values().sum::<u64>(), 1);
+    }
+}
+
+#[test]
+fn a_sealed_gateway_does_not_redirect_a_resend() {
+    let mut pair = Pair::new();
+    let mut first = pair.open(OLD, "redis-py");
+    pair.ask(&mut first, &[WRITE]);
+    give_up(&mut pair, first);
+    pair.seal_old();
+    let mut second = pair.open(OLD, "redis-py");
+    pair.wait(200);
+    let reply = pair.last_reply(&mut second, &[WRITE]);
+    assert!(may_have_run(&reply), "{reply}");
+}
+
+#[test]
+fn a_pool_whose_call_came_in_a_freeze_is_refused_only_once() {
+    let mut pair = Pair::new();
+    let mut line = pair.open(OLD, "redis-py");
+    pair.frozen = Some(OLD);
+    pair.wait(3000);
+    line.send(&[(WRITE, None)], pair.now);
+    pair.wait(3000);
+    pair.frozen = None;
+    assert!(is_not_run(&pair.last_reply(&mut line, &[])));
+    pair.wait(10);
+    assert!(line.socket.has_ended());
+}
+
+#[test]
+fn a_wait_at_the_gate_counts_towards_a_requests_patience() {
+    for library in ["node-redis", "redis-rs"] {
+        let mut pair = Pair::new();
+        let mut stopped = pair.open(OLD, library);
+        pair.ask(&mut stopped, &[WRITE]);
+        pair.gateways.iter().for_each(|gateway| gateway.hear_of(NEW, pair.now));
+        // A neighbour that stops amid a request holds it up for a while.
+        stopped.socket.write_all(b"*2\r\n$4\r\nIN").unwrap();
+        let mut line = pair.open(NEW, library);
+        pair.is_stalled = true;
+        line.send(&[(WRITE, None)], pair.now);
+        pair.wait(30_010);
+        assert_eq!(line.next_reply().as_deref(), Some("-UNCERTAIN stalled\r\n"), "{library}");
+    }
+}
+
 #[test]
 fn a_ticket_of_the_last_move_sends_no_request_round_again_in_the_next() {
     let mut pair = Pair::new();
@@ -211,6 +327,28 @@ fn a_stream_is_let_go_soon_after_a_freeze() {
         let replies = Vec::from_iter(std::iter::from_fn(|| old.next_reply()));
         assert!(replies.len() >= 40 && replies.iter().all(|it| is_not_run(it)), "{library}: {replies:?}");
         assert!(old.socket.has_ended() && pair.store.is_empty());
+    }
+}
+
+#[test]
+fn a_call_that_crosses_the_close_after_a_freeze_does_not_run_behind_later_ones() {
+    for library in ["ioredis", "node-redis", "redis-rs"] {
+        let (mut pair, crossing) = (Pair::new(), &["INCRBY", "key", "2"][..]);
+        let mut old = pair.open(OLD, library);
+        pair.frozen = Some(OLD);
+        pair.wait(5000);
+        pair.frozen = None;
+        while !old.socket.has_ended() {
+            old.send(&[(WRITE, None)], pair.now);
+            pair.wait(20);
+        }
+        old.send(&[(crossing, None)], pair.now);
+        pair.wait(5);
+        drop(old);
+        let mut new = pair.open(OLD, library);
+        assert!(pair.last_reply(&mut new, &[&["INCRBY", "key", "3"]]).starts_with(':'));
+        assert!(is_not_run(&pair.last_reply(&mut new, &[crossing])), "{library}");
+        assert!(pair.last_reply(&mut new, &[crossing]).starts_with(':'));
     }
 }
 

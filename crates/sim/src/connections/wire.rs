@@ -13,6 +13,9 @@ use ebb_protocol::Time;
 
 use crate::trace::now;
 
+/// What a client's machine takes before its program reads.
+const RECEIVE_BUFFER: usize = 64 << 10;
+
 #[derive(Clone, Copy)]
 pub struct Path {
     pub delay: Duration,
@@ -109,6 +112,10 @@ impl Socket for End {
         let incoming = self.incoming.borrow();
         let arrived = incoming.segments.iter().map(|(at, _)| *at).take_while(|at| *at <= now());
         Ok(now() - arrived.last().unwrap_or(incoming.last_taken))
+    }
+
+    fn has_undelivered_bytes(&self) -> bool {
+        self.outgoing.borrow().segments.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > RECEIVE_BUFFER
     }
 
     fn segment_bytes(&self) -> io::Result<usize> {

@@ -99,7 +99,7 @@ impl EventLoop {
                 client.connection.replies.write_refusals_out();
                 client.spill.iter().for_each(Spill::recall);
             }
-            let Some(turn) = courier.turn(client.connection.session().held_bytes()) else {
+            let Some(turn) = courier.turn(client.connection.bytes_to_pass_on()) else {
                 client.connection.stay();
                 self.sockets.review(key);
                 continue;

@@ -1,4 +1,4 @@
-//! What a gateway and its successor tell each other of their watches, through their folder.
+//! What a gateway and its successor tell each other of their watches and of missed replies, through their folder.
 //!
 //! The gateway leaves an empty file, which a successor renames to say that it will add its receipts there. An earlier release
 //! doesn't know the file, and gives none. Both run on one machine, so nothing is synced.
@@ -19,6 +19,7 @@ use crate::server::contacts::Contacts;
 const EXCHANGE_EVERY: Duration = Duration::from_millis(5);
 const OFFER: &str = "offer";
 const RECEIPTS: &str = "receipts";
+const MISSED: &str = "missed";
 
 /// No release takes a file with an extension for notes.
 fn file(contacts: &Contacts, extension: &str) -> Option<PathBuf> {
@@ -29,21 +30,43 @@ fn file(contacts: &Contacts, extension: &str) -> Option<PathBuf> {
 pub fn offer(contacts: &Contacts) {
     let Some((folder, offer)) = folder(contacts).zip(file(contacts, OFFER)) else { return };
     let _ = super::notes::create_folder(&folder).and_then(|()| File::create(offer));
+    remove_missed(contacts);
+    share_missed(contacts, false);
+}
+
+/// A predecessor of an earlier release has made no log.
+fn share_missed(contacts: &Contacts, is_successor: bool) {
+    let Some(log) = file(contacts, MISSED) else { return };
+    if let Ok(appender) = File::options().append(true).create(!is_successor).open(&log)
+        && let Ok(reader) = File::open(&log)
+    {
+        contacts.post.moves(|moves, now| moves.missed_replies.share(is_successor, reader, appender, now));
+    }
+}
+
+/// Whoever has the log open goes on using it.
+fn remove_missed(contacts: &Contacts) {
+    let _ = file(contacts, MISSED).map(fs::remove_file);
 }
 
 /// Due before this process asks its predecessor for the connections.
 pub fn accept_offer(contacts: &Contacts) {
     let Some((offer, receipts)) = file(contacts, OFFER).zip(file(contacts, RECEIPTS)) else { return };
     let _ = fs::rename(offer, receipts);
+    share_missed(contacts, true);
 }
 
 /// Due before the first connection is passed on.
 pub fn withdraw_offer(contacts: &Contacts) {
+    remove_missed(contacts);
     let was_ignored = file(contacts, OFFER).is_none_or(|offer| fs::remove_file(offer).is_ok());
     contacts.post.moves(|moves, _| moves.notes.expect_receipts(!was_ignored));
 }
 
-pub fn remove_receipts(contacts: &Contacts) {
+/// Due once this process has all the connections.
+pub fn end(contacts: &Contacts) {
+    contacts.post.moves(|moves, now| moves.missed_replies.end_sharing(now));
+    remove_missed(contacts);
     let _ = file(contacts, RECEIPTS).map(fs::remove_file);
 }
 
