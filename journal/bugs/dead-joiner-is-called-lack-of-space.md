@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `operator/dead_joiner_is_called_lack_of_space`.
+**Tests.** `a_drain_whose_only_heir_is_down_waits_for_that_member_and_not_for_space`, and `operator/dead_joiner_is_called_lack_of_space`.

@@ -10,4 +10,4 @@
 
 **Cost.** An overdue host isn't safe to stop for that long.
 
-**Tests.** `operator/overdue_maintenances_stop_a_drain`.
+**Tests.** `an_overdue_maintenance_stays_out_of_a_drains_way_once_the_leaver_leads_nothing`, and `operator/overdue_maintenances_stop_a_drain`.

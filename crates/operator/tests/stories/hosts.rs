@@ -251,3 +251,27 @@ fn a_retired_host_that_is_only_cut_off_holds_its_removal_until_it_is_off() {
     model.running_in_the_dark.clear();
     model.converge();
 }
+
+#[test]
+fn an_overdue_maintenance_stays_out_of_a_drains_way_once_the_leaver_leads_nothing() {
+    use ebb_protocol::admin::Change;
+
+    let mut model = Model::cluster("members: 10, shards: 1024");
+    let (leaver, stayer) = (*model.members().first().unwrap(), *model.members().last().unwrap());
+    let (hosts, duration) = (vec![model.host_of(stayer)], std::time::Duration::from_secs(2));
+    model.ask(ebb_api::Command::Maintenance { hosts, duration, run: None });
+    model.run_for(4);
+    model.ask(replace([leaver]));
+    model.run_until_stage(ebb_api::Stage::Excluded);
+    let mut seen = model.database.observe().unwrap();
+    assert!(seen.policy.resting.contains(&stayer));
+
+    // The leaver has only empty shards left, and has just handed over the last one that it led.
+    seen.bytes_left = 0;
+    seen.members.iter_mut().filter(|it| it.spec.id == leaver).for_each(|it| it.primaries = 0);
+    let step =
+        ebb_plan::next_step(&model.snapshot(), Some(&seen), model.core.objects().lease.number, model.now());
+    let ebb_plan::Step::Order(orders) = step else { panic!("{step:?}") };
+    let ends_the_rest = |change: &Change| matches!(change, Change::SetPolicy(it) if it.resting.is_empty());
+    assert!(orders.changes.iter().any(ends_the_rest), "{orders:?}");
+}

@@ -264,3 +264,14 @@ fn a_hold_without_end_is_invalid() {
     let command = Command::With { command: scale(5).into(), terms: Terms { limits, ..Terms::default() } };
     assert_eq!(Model::cluster("members: 10").command(command, false).unwrap_err().kind, ErrorKind::Invalid);
 }
+
+#[test]
+fn a_drain_rate_counts_as_a_limit_so_one_request_lifts_both() {
+    let mut model = Model::cluster(&format!("members: 15, drainRate: 2KiB, {NIGHTS}"));
+    model.ask(scale(10));
+    model.run_for(5);
+    let faster = Resize { drain_rate: Some(ebb_api::DrainRate::Auto), ..Resize::default() };
+    let clusters = Selection::Named(vec![NAME.into()]);
+    model.ask(limited(Command::Each { clusters, action: Action::Scale(faster) }, "window: any"));
+    assert!(copied_in(&mut model, 10) > 0);
+}

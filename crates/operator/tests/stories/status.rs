@@ -2,6 +2,7 @@
 
 use ebb_api::Stage;
 use ebb_protocol::MemberId;
+use ebb_protocol::admin::{Blockage, Hindrance};
 use ebb_protocol::copy::InFlight;
 
 use crate::model::*;
@@ -223,4 +224,20 @@ fn a_lost_quorum_names_the_recovery_beside_a_member_that_cannot_start() {
         cause.ends_with(&format!("`ebb recover db --accept-data-loss db --give-up db-{broken}`")),
         "{cause}"
     );
+}
+
+#[test]
+fn a_drain_whose_only_heir_is_down_waits_for_that_member_and_not_for_space() {
+    let mut model = Model::with_zones("abc");
+    model.ask(apply("members: 3, coordinators: 3, shards: 1024"));
+    model.converge();
+    let leaver = *model.members().first().unwrap();
+    model.ask(replace([leaver]));
+    model.run_until_stage(Stage::Excluded);
+    let heir = *model.members().last().unwrap();
+    model.frozen.insert(heir);
+    model.run_for(5);
+    let (kind, text) = (Hindrance::NoRoom, "the drain waits for space".into());
+    model.database.seen.blocked.push(Blockage { kind, text, shards: Vec::new(), members: [leaver].into() });
+    model.assert_waits_on(&format!("the drain waits for {NAME}-{} to be up", heir.0));
 }

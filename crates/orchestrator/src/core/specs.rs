@@ -288,7 +288,9 @@ impl Transaction<'_> {
             _ => Effect::Unchanged,
         };
         let Limits { hold, window, max_p99 } = spec.limits();
-        let changes_only_limits = spec == ClusterSpec { hold, window, max_p99, ..cluster.spec.clone() }
+        let drain_rate = spec.drain_rate;
+        let changes_only_limits = spec
+            == ClusterSpec { hold, window, max_p99, drain_rate, ..cluster.spec.clone() }
             && (&layout, &replace) == (&cluster.layout, &cluster.requests.replace)
             && (relabelled.is_empty() || asker.terms.limits.is_empty());
         super::invariants::check_new_spec(&cluster, &spec);
