@@ -5,7 +5,6 @@ A connection runs one, and the cluster grows onto more hosts. Its next must run 
 With --control the cluster doesn't grow.
 """
 
-# Expected to fail: a connection asks the holders again after the set of gateways has changed.
 from harness import *
 
 with Lab() as lab:

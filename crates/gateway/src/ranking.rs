@@ -10,12 +10,13 @@ use std::sync::Arc;
 
 use ebb_protocol::MemberId;
 use ebb_protocol::clients::{ClientTable, Clients, Place, rank};
+use serde::{Deserialize, Serialize};
 
 /// What a client's connections share.
 pub type Source = IpAddr;
 
 /// A gateway to which clients are sent, and the member that it is ranked as.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Candidate {
     pub member: MemberId,
     pub gateway: SocketAddr,

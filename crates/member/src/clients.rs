@@ -18,7 +18,7 @@ use crate::guests::ended_by_now;
 const USERS_POLL: Duration = Duration::from_millis(500);
 
 pub struct Clients {
-    service: Service,
+    pub service: Service,
     members: Members,
     directory: RefCell<DirectoryFile>,
     listed: RefCell<Directory>,

@@ -19,6 +19,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::task::spawn_local;
 use tracing::debug;
 
+use crate::clients::Clients;
 use crate::core::{Guest, LinkId, Malformed};
 use crate::member::{Core, Member};
 use crate::{gateways, map_feed};
@@ -116,12 +117,18 @@ impl Guests {
         }
     }
 
-    pub async fn serve(self: &Rc<Self>, member: &Rc<Member>, stream: TcpStream, place: Place) {
+    pub async fn serve(
+        self: &Rc<Self>,
+        member: &Rc<Member>,
+        stream: TcpStream,
+        place: Place,
+        clients: impl Fn() -> std::io::Result<Rc<Clients>>,
+    ) {
         let admit = |token| {
             let full = |_| NetError::Refused("gateways have half of this member's descriptors");
-            Ok((self.admit(token)?, self.links.try_acquire().map_err(full)?))
+            Ok((token, self.admit(token)?, self.links.try_acquire().map_err(full)?))
         };
-        let ((pass, _link), channel, stream) =
+        let ((token, pass, _link), channel, stream) =
             match place.hold(member.endpoint.accept_guest(stream, &self.keys, admit)).await {
                 Some(Ok(accepted)) => accepted,
                 Some(Err(error)) => return debug!("refused a gateway: {error}"),
@@ -137,7 +144,7 @@ impl Guests {
             GuestChannel::Map => tokio::select! {
                 biased;
                 () = until_ended => {}
-                _ = Box::pin(map_feed::serve_guest(member, stream)) => {}
+                _ = Box::pin(map_feed::serve_guest(member, token, stream, clients)) => {}
             },
         }
     }

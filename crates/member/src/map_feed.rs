@@ -14,6 +14,7 @@ use ebb_gateway::server::view::{
 use ebb_net::{Handshake, NetError, Stream};
 use ebb_protocol::clients::{ClientNews, ClientTable, TableChanges, Usage};
 use ebb_protocol::control::Report;
+use ebb_protocol::guests::TokenId;
 use ebb_protocol::map::{GatewayAddress, MapUpdate, Peer};
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_protocol::old_dedup::is_old_dedup_record;
@@ -26,6 +27,7 @@ use tokio::sync::{Notify, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
+use crate::clients::Clients;
 use crate::member::Member;
 
 /// Longer than an election, so that a change of leader sends no gateway to another member.
@@ -164,7 +166,7 @@ pub async fn serve(member: &Member, peer: Handshake, stream: Stream) -> Result<(
                 member.control.report(Report::Unreachable(members));
                 writer.send(&()).await?;
             }
-            Question::Keys => return Ok(()),
+            Question::Keys | Question::Post { .. } => return Ok(()),
             Question::KeysByShard => writer.send(&led_keys(member, &recount(member).await)).await?,
         }
     }
@@ -243,8 +245,14 @@ async fn recount(member: &Member) -> Recounts {
     recounts
 }
 
-/// A guest may only follow the map and count keys. It is told of no gateway, since its clients are to stay with it.
-pub async fn serve_guest(member: &Member, stream: Stream) -> Result<(), NetError> {
+/// A guest may only follow the map, count keys and send notes of watches, which the member's own gateway carries. Its map
+/// has no gateway, since its clients are to stay with it.
+pub async fn serve_guest(
+    member: &Member,
+    token: TokenId,
+    stream: Stream,
+    clients: impl Fn() -> std::io::Result<Rc<Clients>>,
+) -> Result<(), NetError> {
     let (mut reader, mut writer) = member.endpoint.framed(ebb_net::GATEWAY, stream);
     let (mut changed, mut sent) = (member.map_feed.changed.subscribe(), View::default());
     changed.mark_changed();
@@ -259,7 +267,10 @@ pub async fn serve_guest(member: &Member, stream: Stream) -> Result<(), NetError
             Question::Map => {
                 let mut view = timeout(LONGEST_POLL, changed.changed()).await.ok().and_then(|_| view(member));
                 view.iter_mut().flat_map(|it| &mut it.members).for_each(|it| it.gateway = Presence::Absent);
-                writer.send(&news(member, view.map(|view| sent.advance_to(view)))).await?;
+                writer.send(&news(member, view.map(|view| sent.advance_to(view).offering_post()))).await?;
+            }
+            Question::Post { process } => {
+                return clients()?.service.carry_mail((token, process), (reader, writer)).await;
             }
             Question::KeysByShard => writer.send(&led_keys(member, &recount(member).await)).await?,
             _ => return Err(NetError::Refused("only a host's gateway may say that")),

@@ -91,7 +91,7 @@ impl Port {
             return;
         };
         if first[0] == GUEST_MAGIC {
-            return self.guests.serve(&self.member, stream, place).await;
+            return self.guests.serve(&self.member, stream, place, || self.clients()).await;
         } else if first[0] != MAGIC {
             if let Err(error) = self.serve_client(stream, from, place).await {
                 debug!("cannot serve a client: {error}");
@@ -149,14 +149,15 @@ impl Port {
         }
     }
 
+    fn clients(&self) -> std::io::Result<Rc<Clients>> {
+        if let Some(clients) = self.clients.get() {
+            return Ok(clients.clone());
+        }
+        let started = Clients::start(&self.member.launch, self.member.endpoint.keyring())?;
+        Ok(self.clients.get_or_init(|| started).clone())
+    }
+
     async fn serve_client(&self, stream: TcpStream, from: SocketAddr, place: Place) -> std::io::Result<()> {
-        let clients = match self.clients.get() {
-            Some(clients) => clients,
-            None => {
-                let started = Clients::start(&self.member.launch, self.member.endpoint.keyring())?;
-                self.clients.get_or_init(|| started)
-            }
-        };
-        place.hold(clients.adopt(stream, from)).await.unwrap_or(Ok(()))
+        place.hold(self.clients()?.adopt(stream, from)).await.unwrap_or(Ok(()))
     }
 }

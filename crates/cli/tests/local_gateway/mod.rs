@@ -3,6 +3,7 @@
 mod scripts;
 mod serving;
 mod trust;
+mod watches;
 
 use std::fs::{self, File};
 use std::net::SocketAddr;

@@ -1,5 +1,6 @@
 //! What its clients and its operators see.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::symlink;
@@ -144,7 +145,12 @@ fn it_serves_without_the_orchestrator_after_its_own_restart_and_that_of_every_me
 
 #[test]
 fn an_upgrade_keeps_its_connections_and_its_process_and_a_broken_program_changes_nothing() {
-    let ebb = Ebb::with_three_members(4);
+    let ebb = Ebb::with_three_members(3);
+    // A new cluster's primaries may still be moving, and a change of primary ends a watch.
+    eventually("each member to lead one shard", || {
+        let shards = ebb.list("shards db");
+        (BTreeSet::from_iter(shards.iter().map(|shard| text(&shard["primary"]))).len() == 3).then_some(())
+    });
     let (url, mut machine) = (ebb.endpoint("db"), Machine::serving(&ebb, "app", "default"));
     let (mut watcher, pid) = (machine.log_in("default", &url).unwrap(), machine.process().id() as i32);
     for line in ["WATCH watched", "MULTI", "INCR watched"] {

@@ -294,6 +294,8 @@ impl<S> Connection<S> {
     /// Whether the other gateways have said what they know of the transaction's client.
     pub(super) fn has_inquired(&mut self, transaction: &Request, backend: &mut impl Backend) -> bool {
         let subject = (self.callers(backend.source()), slot_of(transaction));
+        let may_switch = self.follows_redirects() && !self.current_library().is_pooled;
+        self.watching.inquired[0].is_past_suspicion = self.watching.has_had_a_transaction() && !may_switch;
         let (watcher, Watching { is_inherited, inquired, .. }) =
             (self.watching.watcher(), &mut self.watching);
         *is_inherited || backend.moves(|moves, now| moves.has_inquired(subject, (inquired, &watcher), now))

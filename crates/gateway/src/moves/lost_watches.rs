@@ -28,12 +28,7 @@ impl Moves {
         now: Time,
     ) -> bool {
         [0, 1].map(|it| {
-            self.notes.has_inquired(
-                (callers[it], slot),
-                (&mut inquired[it], watcher),
-                &self.ranking.gateways.hashed,
-                now,
-            )
+            self.notes.has_inquired((callers[it], slot), (&mut inquired[it], watcher), &self.holders, now)
         }) == [true; 2]
     }
 

@@ -16,6 +16,7 @@ mod letter;
 mod lost_watches;
 mod missed_replies;
 mod notes;
+mod office;
 mod pilots;
 mod predecessors;
 mod recent_keys;
@@ -33,6 +34,7 @@ use std::time::Duration;
 use ebb_protocol::Time;
 use ebb_protocol::clients::{ClientTable, Clients, Place};
 use ebb_protocol::format::Features;
+use ebb_protocol::guests::TokenId;
 
 use self::applications::Applications;
 pub(crate) use self::applications::{Answer, Application, Doubted, EqualWrites, Redirect, Redirected};
@@ -48,6 +50,7 @@ pub(crate) use self::notes::{
     Author, Ending, Exchange, Inquired, Note, NoteMessage, NotedSlot, QUORUM_WITHIN, Watcher,
 };
 pub use self::notes::{Poller, SocketState};
+pub(crate) use self::office::{ALL_GUESTS, Delivery, Mail, Office, guest_address, token_at};
 use self::pilots::Pilots;
 pub(crate) use self::pilots::{Match, PilotIs, PilotRun, Route, Series, TO_FOLLOW_SURELY};
 pub use self::predecessors::FREEZE;
@@ -79,6 +82,8 @@ pub struct Moves {
     /// Maps can name this gateway.
     is_a_hosts: bool,
     ranking: Homes,
+    /// The gateways that hold notes of watches. This gateway's own verdicts take none out, or it could shrink a quorum.
+    holders: Ranking,
     /// The gateways that a map of any age may name by its hash, the latest first.
     once_ranked: Vec<SocketAddr>,
     pub(crate) predecessors: Predecessors,
@@ -131,6 +136,7 @@ impl Moves {
             features: features.clone(),
             is_a_hosts,
             ranking: Homes::default(),
+            holders: Ranking::default(),
             once_ranked: Vec::new(),
             predecessors: Predecessors::default(),
             barriers: Barriers::new(myself, first_number.into()),
@@ -159,11 +165,22 @@ impl Moves {
     }
 
     /// For a gateway on an application's machine. Every client belongs there, whatever the cluster's map says.
-    pub fn local(myself: SocketAddr, first_number: u32, features: Features) -> Self {
-        let mut moves = Self::new(myself, false, first_number, features);
+    pub fn local(myself: SocketAddr, token: TokenId, first_number: u32, features: Features) -> Self {
+        let mut moves = Self::new(myself, false, first_number, features.clone());
+        moves.notes = Notes::new(guest_address(token, first_number), first_number, features);
         let only = Candidate { member: ebb_net::GATEWAY, gateway: myself, zone: None, is_leaving: false };
         moves.ranking = Ranking { candidates: vec![only], endpoint: None }.into();
         moves
+    }
+
+    /// For a local gateway. `None` says that its members are of a release that carries no letters.
+    pub(crate) fn set_holders(&mut self, ranking: Option<Ranking>, now: Time) {
+        let has_changed = self.notes.set_alone(ranking.is_none());
+        let ranking = ranking.unwrap_or_default();
+        if has_changed || self.holders != ranking {
+            self.holders = ranking;
+            self.notes.note_change(now);
+        }
     }
 
     pub(crate) fn is_divided(&self) -> bool {
@@ -175,15 +192,24 @@ impl Moves {
         self.notes.set_divided(is_divided);
     }
 
+    /// For a gateway whose probes have found none unfit.
     pub fn set_ranking(&mut self, homes: impl Into<Homes>, alive: BTreeSet<SocketAddr>, now: Time) {
-        let Homes { gateways: old, table } = std::mem::replace(&mut self.ranking, homes.into());
+        let homes = homes.into();
+        self.set_map(homes.gateways.hashed.clone(), homes, alive, now);
+    }
+
+    pub fn set_map(&mut self, holders: Ranking, homes: Homes, alive: BTreeSet<SocketAddr>, now: Time) {
+        let Homes { gateways: old, table } = std::mem::replace(&mut self.ranking, homes);
         let new = &self.ranking.gateways;
         let ranked = BTreeSet::from_iter(new.hashed.candidates.iter().map(|it| it.gateway));
         self.once_ranked.retain(|it| !ranked.contains(it));
         self.once_ranked.splice(..0, ranked);
         self.once_ranked.truncate(MOST_ONCE_RANKED);
-        if old.hashed.candidates.is_empty() || old.hashed != new.hashed {
+        if old.hashed.candidates.is_empty() || old.hashed != new.hashed || self.holders != holders {
+            self.holders = holders;
             self.notes.note_change(now);
+            let placed = self.ranking.table.places.values().flat_map(|it| [it.gateway, it.standby]);
+            self.notes.set_placed(placed.filter_map(|member| new.of(member)).collect());
         }
         self.notes.set_others(&alive);
         // One that has just started takes it that it was away.
@@ -514,7 +540,8 @@ impl Moves {
         }
         let mut letters = self.prepare(letters, now);
         letters.extend(self.report_watches(now));
-        let notes = self.notes.step(&self.ranking.gateways.hashed, &self.watches, now).into_iter();
+        let (from, notes) =
+            (self.notes.me.gateway, self.notes.step(&self.holders, &self.watches, now).into_iter());
         letters.extend(notes.map(|(to, message)| Letter { from, to, message: Message::Notes(message) }));
         let is_asked = std::mem::take(&mut self.is_asked_to_spread) | self.barriers.has_held_one_up(now);
         let must_spread = self.may_begin_a_spread() && (std::mem::take(&mut self.is_to_hand_on) || is_asked);

@@ -5,7 +5,8 @@
 //! and then the author of each note. A note stands until its author [vouches](vouching) for the connection, or its
 //! [successor](division) has taken that. If the author doesn't answer, all its watches are lost.
 //!
-//! A client may return from another address, so each watch is noted for [its user](Caller::anywhere) too.
+//! A client may return from another address, so each watch is noted for [its user](Caller::anywhere) too. A local
+//! gateway sends only that note to holders, by way of [members](super::office). It is the sole holder of the other.
 
 mod closed;
 mod division;
@@ -43,11 +44,13 @@ use crate::ranking::Ranking;
 const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 /// For the holders without which a request is refused. It is within every client's patience.
 pub const QUORUM_WITHIN: Duration = Duration::from_millis(1400);
+/// A holder that a quorum lacks is tried again this often if its port is closed, since it may be restarting.
+const RETRY_EVERY: Duration = Duration::from_millis(100);
 /// Nothing waits for a silent gateway, unless it was last tried this long ago.
 const SILENCE_LASTS: Duration = Duration::from_secs(5);
 /// A holder's save may have failed by then. If it is only slow, the next is queued behind it.
 const SAVE_AGAIN_AFTER: Duration = Duration::from_millis(125);
-const ANSWERS_LAST: Duration = Duration::from_secs(5);
+pub(super) const ANSWERS_LAST: Duration = Duration::from_secs(5);
 const PRUNE_EVERY: Duration = Duration::from_millis(200);
 /// For gateways that have restarted, or missed a letter.
 const REPEAT_EVERY: Duration = Duration::from_secs(10);
@@ -58,7 +61,7 @@ const MOST_LOSSES: usize = 1 << 15;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Author {
-    gateway: SocketAddr,
+    pub gateway: SocketAddr,
     pub process: u32,
 }
 
@@ -79,7 +82,7 @@ pub struct Note {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NoteMessage {
     /// One that a gateway sends to itself has all the notes that it knows, and is received only once it has been saved.
-    /// Another's with no notes says that it has left the ranking, and that the present holders have all that it held.
+    /// Another's with no notes says that the ranking has lost a gateway, and that the present holders have all that the sender held.
     Keep {
         number: u64,
         notes: Vec<Note>,
@@ -159,13 +162,15 @@ struct Kept {
 #[derive(Default)]
 struct Round {
     began: Time,
+    retries: u32,
     /// Until when each is waited for.
     asked: BTreeMap<SocketAddr, Time>,
     answered: BTreeSet<Author>,
-    /// By their numbers.
-    losses: BTreeMap<u64, Loss>,
-    left_keys: LeftKeys,
-    is_an_inquiry: bool,
+    /// By their gateways and numbers, so that no gateway's answer can undo another's.
+    losses: BTreeMap<(SocketAddr, u64), Loss>,
+    left_keys: BTreeMap<SocketAddr, LeftKeys>,
+    /// An inquiry's caller and slot.
+    subject: Option<(Caller, Option<u16>)>,
     awaits_a_roll_call: bool,
 }
 
@@ -184,6 +189,8 @@ pub struct Notes {
     last_number: u64,
     ranking_number: u64,
     rankings: Rankings,
+    /// It is a local gateway, and its members carry no letters.
+    is_alone: bool,
     own: BTreeMap<Caller, Own>,
     closed: ClosedWatches,
     kept: BTreeMap<Caller, BTreeMap<Author, Kept>>,
@@ -217,15 +224,34 @@ impl Round {
     /// A gateway needn't ask itself. But it holds a note only once it has saved that, as any other does.
     fn meets(&self, quorum: &Quorum, me: Author) -> bool {
         let has_answered = |gateway| self.answered.iter().any(|author| author.gateway == gateway);
-        quorum.is_met(|it| self.is_an_inquiry && *it == me.gateway || has_answered(*it))
+        quorum.is_met(|it| self.subject.is_some() && *it == me.gateway || has_answered(*it))
     }
 
-    fn add(&mut self, losses: impl IntoIterator<Item = Loss>) {
-        self.losses.extend(losses.into_iter().map(|loss| (loss.number, loss)));
+    fn add(&mut self, gateway: SocketAddr, losses: impl IntoIterator<Item = Loss>) {
+        self.losses.extend(losses.into_iter().map(|loss| ((gateway, loss.number), loss)));
+    }
+}
+
+impl NoteMessage {
+    pub(super) fn number(&self) -> u64 {
+        let (Self::Keep { number, .. }
+        | Self::Ask { number, .. }
+        | Self::Answer { number, .. }
+        | Self::LeftKeys { number, .. }) = self;
+        *number
     }
 }
 
 impl Note {
+    /// Its author's.
+    pub(super) fn gateway(&self) -> SocketAddr {
+        self.author.gateway
+    }
+
+    pub(super) fn is_for_any_address(&self) -> bool {
+        self.caller.is_anywhere()
+    }
+
     /// A transaction with no key may follow a watch of any slot.
     fn concerns(&self, slot: Option<u16>) -> bool {
         slot.map_or(!self.slots.is_empty(), |slot| self.slots.contains_key(&slot))
@@ -296,7 +322,8 @@ impl Notes {
             last_number: u64::from(process) << 24,
             features,
             ranking_number: 0,
-            rankings: Rankings::default(),
+            rankings: Rankings::new(gateway),
+            is_alone: false,
             own,
             closed: ClosedWatches::default(),
             kept,
@@ -394,10 +421,29 @@ impl Notes {
         is_settled && !self.division.awaits_receipts(now)
     }
 
-    /// The gateway has a whole map, so its ranking has all the holders that there are.
+    /// The gateway has a whole map, so its ranking has all the holders that there are. A local gateway's names none.
     pub fn note_map(&mut self) {
-        self.rankings.has_had_a_map = true;
+        self.rankings.has_had_a_map |= !self.rankings.is_local();
         self.due = self.due.map(|_| Time::ZERO);
+    }
+
+    /// Due when a local gateway has heard from a member. Returns whether that is news.
+    pub(super) fn set_alone(&mut self, is_alone: bool) -> bool {
+        let has_changed = !self.rankings.has_had_a_map || self.is_alone != is_alone;
+        if has_changed {
+            (self.is_alone, self.rankings) = (is_alone, Rankings::new(self.me.gateway));
+            self.rankings.has_had_a_map = true;
+        }
+        has_changed
+    }
+
+    pub(crate) fn set_has_guests(&mut self, has_guests: bool) {
+        self.rankings.has_guests = has_guests;
+    }
+
+    /// With the gateways that the table of clients names.
+    pub(super) fn set_placed(&mut self, gateways: BTreeSet<SocketAddr>) {
+        self.rankings.placed = gateways;
     }
 
     pub(super) fn set_others(&mut self, gateways: &BTreeSet<SocketAddr>) {
@@ -406,6 +452,18 @@ impl Notes {
 
     pub(super) fn note_change(&mut self, now: Time) {
         (self.ranking_number, self.repeat_at, self.due) = (self.ranking_number + 1, now, Some(now));
+        self.cut_spreading_short(now);
+    }
+
+    /// Due when a local gateway has a new line. What it sent on the last may be lost, and a client would get an error for that.
+    pub fn resend(&mut self, now: Time) {
+        for (&number, round) in &self.rounds {
+            let Some((caller, slot)) = round.subject else { continue };
+            let silent = round.asked.iter().filter(|(_, until)| !until.is_zero());
+            self.outbox.extend(silent.map(|(to, _)| (*to, NoteMessage::Ask { number, caller, slot })));
+        }
+        self.cut_spreading_short(now);
+        self.due = Some(now);
     }
 
     pub(super) fn note_death(&mut self, gateway: SocketAddr) {
@@ -414,19 +472,21 @@ impl Notes {
         self.due = self.due.map(|_| Time::ZERO);
     }
 
-    fn begin_round(&mut self, is_an_inquiry: bool, now: Time) -> u64 {
+    fn begin_round(&mut self, subject: Option<(Caller, Option<u16>)>, now: Time) -> u64 {
         let number = self.take_number();
-        self.rounds.insert(number, Round { began: now, is_an_inquiry, ..Round::default() });
+        self.rounds.insert(number, Round { began: now, subject, ..Round::default() });
         self.due = Some(now);
         number
     }
 
     /// Does nothing if the round has had a letter for that gateway.
     fn send(&mut self, round: u64, to: SocketAddr, message: NoteMessage, now: Time) {
-        let Some(round) = self.rounds.get_mut(&round).filter(|it| !it.asked.contains_key(&to)) else {
+        let can_be_sent = !self.is_alone || to == self.me.gateway;
+        let Some(round) = self.rounds.get_mut(&round).filter(|it| can_be_sent && !it.asked.contains_key(&to))
+        else {
             return;
         };
-        let key = (to, round.is_an_inquiry);
+        let key = (to, round.subject.is_some());
         let silent = self.unanswered.get(&key).filter(|(_, last)| now < *last + SILENCE_LASTS);
         let first = silent.map_or(now, |(first, _)| *first);
         self.unanswered.insert(key, (first, now));
@@ -437,14 +497,6 @@ impl Notes {
 
     fn waits_until(&self, round: u64, now: Time) -> Option<Time> {
         self.rounds.get(&round)?.asked.values().copied().max().filter(|until| now < *until)
-    }
-
-    /// Until when the round waits for a quorum that it lacks, or for the holders to be known.
-    fn awaits(&self, round: &Round, quorum: &Quorum, now: Time) -> Option<Time> {
-        let may_answer = |it| round.asked.get(it).is_some_and(|until| !until.is_zero());
-        let may_be_met = quorum.among.iter().any(may_answer) || !self.rankings.has_had_a_map;
-        let is_open = may_be_met && !round.meets(quorum, self.me);
-        Some(round.began + QUORUM_WITHIN).filter(|until| is_open && now < *until)
     }
 
     pub(super) fn receive(
@@ -461,7 +513,9 @@ impl Notes {
                 saved.into_iter().for_each(|it| self.acknowledge(it.from, it.number));
                 self.note_answer(self.me, number);
             }
-            NoteMessage::Keep { notes, .. } if notes.is_empty() => self.rankings.note_passed_on(from),
+            NoteMessage::Keep { number, notes } if notes.is_empty() => {
+                self.rankings.note_passed_on(from, number)
+            }
             NoteMessage::Keep { number, notes } => {
                 self.keep(notes, now);
                 let (saved_after, until) = (self.last_number, now + QUORUM_WITHIN);
@@ -471,13 +525,13 @@ impl Notes {
                 self.call_roll(Asker::Gateway(from), number, (caller, slot), now)
             }
             NoteMessage::LeftKeys { number, keys } => {
-                self.rounds.entry(number).and_modify(|round| round.left_keys.add(keys));
+                self.rounds.entry(number).and_modify(|round| _ = round.left_keys.insert(from, keys));
             }
             NoteMessage::Answer { number, process, notes, reports, losses } => {
                 self.keep(notes, now);
                 watches.receive(reports, now);
                 self.note_answer(Author { gateway: from, process }, number);
-                self.rounds.entry(number).and_modify(|round| round.add(losses));
+                self.rounds.entry(number).and_modify(|round| round.add(from, losses));
             }
         }
         self.due = Some(now);
@@ -486,7 +540,7 @@ impl Notes {
     fn note_answer(&mut self, author: Author, number: u64) {
         let round = self.rounds.get_mut(&number);
         self.unanswered.remove(&(author.gateway, true));
-        if !round.as_ref().is_some_and(|round| round.is_an_inquiry) {
+        if round.as_ref().is_none_or(|round| round.subject.is_none()) {
             self.unanswered.remove(&(author.gateway, false));
         }
         if let Some(round) = round {
@@ -511,11 +565,11 @@ impl Notes {
         // One round at a time, so that busy callers share them.
         if self.spreading_waits_until(now).is_none() {
             self.end_spreading(now);
-            self.spread(ranking, now);
+            self.spread(now);
         }
         let is_watched = self.own.values().any(|own| !own.watches.is_empty());
-        let has_left = self.rankings.left_at(self.me.gateway).is_some();
-        let is_idle = self.own.is_empty() && self.kept.is_empty() && self.rounds.is_empty() && !has_left;
+        let is_passing_on = self.rankings.passes_on_since().is_some();
+        let is_idle = self.own.is_empty() && self.kept.is_empty() && self.rounds.is_empty() && !is_passing_on;
         self.due = match &self.spreading {
             Some(_) => self.spreading_waits_until(now).or(Some(now)),
             None if is_watched => Some(now + PRUNE_EVERY),
@@ -526,8 +580,10 @@ impl Notes {
         std::mem::take(&mut self.outbox)
     }
 
+    /// To be saved. A local gateway holds nobody else's.
     fn all(&self, now: Time) -> Vec<Note> {
-        let kept = self.kept.values().flat_map(BTreeMap::values).map(|kept| kept.at(now));
+        let kept = self.kept.values().filter(|_| !self.rankings.is_local()).flat_map(BTreeMap::values);
+        let kept = kept.map(|kept| kept.at(now));
         self.own.iter().map(|(caller, own)| own.note(*caller, self.me)).chain(kept).collect()
     }
 

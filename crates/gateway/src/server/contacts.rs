@@ -141,7 +141,7 @@ pub struct Connection {
 /// A connection on which a member answers [`Question`]s.
 pub struct Line {
     pub reader: FrameReader<Stream>,
-    writer: FrameWriter<Stream>,
+    pub writer: FrameWriter<Stream>,
 }
 
 impl Line {
@@ -162,7 +162,7 @@ impl Contacts {
         let outlook = Outlook { endpoint, users, ..Outlook::default() };
         let (number, features) = (rand::random(), Features::of_process().clone());
         let moves = match gateway.role {
-            Role::Local(_) => Moves::local(address, number, features),
+            Role::Local(token) => Moves::local(address, token, number, features),
             role => Moves::new(address, role == Role::Host, number, features),
         };
         Self {
@@ -215,7 +215,11 @@ impl Contacts {
             self.is_in_no_map
                 .store(outlook.is_ready && !outlook.sends_clients_to(&homes, self.address), Relaxed);
             if self.role.token().is_none() {
-                self.post.moves(|moves, now| moves.set_ranking(homes, alive, now));
+                let holders = outlook.holders(self.address);
+                self.post.moves(|moves, now| {
+                    moves.notes.set_has_guests(!outlook.users.gateway_tokens.is_empty());
+                    moves.set_map(holders, homes, alive, now)
+                });
             }
         });
         self.loops.in_use().for_each(|id| self.loops.tell(id, Event::News));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ebb_net::NetError;
 use futures::FutureExt;
-use futures::future::{join, join_all, join4};
+use futures::future::{join, join_all, join5};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -15,8 +15,7 @@ use tracing::info;
 
 use super::Event;
 use super::contacts::{Contacts, log_in};
-use super::post::notes::{self, Queues};
-use super::post::{division, scripts};
+use super::post::{division, lines, notes, scripts};
 use crate::hand_over::{HandOver, Plan, Purpose};
 use crate::moves::{DELIVER_WITHIN, Errands, Letter, Message};
 
@@ -33,17 +32,26 @@ pub fn start(contacts: &Arc<Contacts>, is_sealed: bool) -> impl Future<Output = 
     contacts.asked.send_modify(|asked| asked.is_to_seal = is_sealed);
     notes::load(contacts);
     let first = is_sealed.then(|| HandOver::sealed(number(), contacts.address, Duration::ZERO));
-    let errands = join4(
+    let errands = join5(
         run_errands(contacts.clone()),
         notes::keep_ageing(contacts.clone()),
         division::keep_exchanging(contacts.clone()),
+        lines::keep_open(contacts.clone()),
         scripts::keep_sharing(contacts.clone()),
     );
     join(run(contacts.clone(), first), errands).map(drop)
 }
 
+struct ClosesQueues<'a>(&'a Contacts);
+
+impl Drop for ClosesQueues<'_> {
+    fn drop(&mut self) {
+        self.0.post.queues.close();
+    }
+}
+
 async fn run_errands(contacts: Arc<Contacts>) {
-    let mut queues = Queues::default();
+    let _closes = ClosesQueues(&contacts);
     loop {
         let Errands { letters, barriers, must_spread } = contacts.post.next_errands().await;
         if must_spread {
@@ -55,7 +63,7 @@ async fn run_errands(contacts: Arc<Contacts>) {
         }
         let (notes, others): (Vec<_>, _) =
             letters.into_iter().partition(|it| matches!(it.message, Message::Notes(_)));
-        notes.into_iter().for_each(|letter| queues.send(&contacts, letter));
+        notes.into_iter().for_each(|letter| contacts.post.queues.send(&contacts, letter));
         post(&contacts, others);
     }
 }

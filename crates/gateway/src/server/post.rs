@@ -4,7 +4,9 @@
 //! signed with the cluster's peer key.
 
 pub mod division;
+pub mod lines;
 pub mod notes;
+mod office;
 pub mod scripts;
 
 use std::sync::{Mutex, PoisonError};
@@ -16,7 +18,10 @@ use ring::hmac;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::moves::{Errands, Letter, Moves};
+use self::lines::Lines;
+use self::notes::Queues;
+use self::office::Counter;
+use crate::moves::{Errands, Letter, Moves, Office};
 
 pub struct Post {
     key: hmac::Key,
@@ -27,6 +32,11 @@ pub struct Post {
     moves: Mutex<(Moves, Time)>,
     has_work: Notify,
     pub was_divided: Notify,
+    pub queues: Queues,
+    /// A member's.
+    counter: Counter,
+    /// A local gateway's.
+    lines: Lines,
 }
 
 impl Post {
@@ -37,15 +47,22 @@ impl Post {
             key,
             password,
             started: Instant::now(),
+            queues: Queues::default(),
+            counter: Counter::new(moves.myself),
+            lines: Lines::default(),
             moves: Mutex::new((moves, Time::MAX)),
             has_work: Notify::new(),
             was_divided: Notify::new(),
         }
     }
 
+    fn now(&self) -> Time {
+        self.started.elapsed()
+    }
+
     fn locked<T>(&self, act: impl FnOnce(&mut Moves, &mut Time, Time) -> T) -> T {
         let (moves, due) = &mut *self.moves.lock().unwrap_or_else(PoisonError::into_inner);
-        let now = self.started.elapsed();
+        let now = self.now();
         let outcome = act(moves, due, now);
         if let Some(sooner) = moves.next_step(now).map(|wait| now + wait).filter(|at| at < due) {
             *due = sooner;
@@ -77,7 +94,19 @@ impl Post {
     /// Returns whether it was rightly signed.
     pub fn receive(&self, text: &[u8], signature: &[u8]) -> bool {
         let signed = hmac::verify(&self.key, text, signature).ok().and_then(|()| Letter::decode(text));
-        signed.map(|letter| self.moves(|moves, now| moves.receive(letter, now))).is_some()
+        signed.map(|letter| self.sort(letter)).is_some()
+    }
+
+    fn sort(&self, letter: Letter) {
+        if Office::is_for_a_guest(&letter) {
+            self.counter.take(letter, self.now())
+        } else {
+            self.take(letter)
+        }
+    }
+
+    fn take(&self, letter: Letter) {
+        self.moves(|moves, now| moves.receive(letter, now));
     }
 }
 

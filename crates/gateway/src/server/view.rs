@@ -18,6 +18,8 @@ use crate::ranking::{Candidate, Gateways, Homes, Ranking};
 pub const LONGEST_POLL: Duration = Duration::from_millis(300);
 /// Clients that the table doesn't place are sent to the gateways of this many members, the first [by seniority](View::by_seniority).
 pub const CLIENT_GATEWAYS: usize = 15;
+/// Each carries all of a local gateway's letters.
+const POST_OFFICES: usize = 2;
 /// The gap between two of [`Question::CheckIn`].
 pub const CHECK_IN_EVERY: Duration = Duration::from_secs(1);
 
@@ -37,6 +39,9 @@ pub enum Question {
     MapAndClients,
     /// From format 3, for the coordinators. Answered by `()`.
     Clients(ClientNews),
+    /// From a local gateway, and only to a member that [offers](ViewChanges::offers_post) it. It gets no answer, and the
+    /// connection then carries the mail of that process.
+    Post { process: u32 },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -132,9 +137,22 @@ impl Outlook {
     /// The gateways of the oldest members of each zone, whose hosts a shrink keeps. A member keeps its place while its
     /// gateway is away, so that only that gateway's clients move. The next members come in only if that leaves no standby.
     pub fn ranking(&self, myself: SocketAddr) -> Ranking {
+        self.rank(|member| self.live_gateway(member, myself))
+    }
+
+    /// The same for notes of watches. A failed probe counts only if the coordinators have that member down too. Otherwise a
+    /// gateway that is cut off would choose its quorums from its own side.
+    pub fn holders(&self, myself: SocketAddr) -> Ranking {
+        self.rank(|member| match member.is_up {
+            true => member.gateway.address().filter(|it| *it != myself || !self.is_leaving),
+            false => self.live_gateway(member, myself),
+        })
+    }
+
+    fn rank(&self, gateway_of: impl Fn(&MemberView) -> Option<SocketAddr>) -> Ranking {
         let leaving = Vec::from_iter(self.view.members.iter().filter(|it| it.is_leaving));
         let candidate = |it: &&MemberView| {
-            let gateway = self.live_gateway(it, myself)?;
+            let gateway = gateway_of(it)?;
             Some(Candidate { member: it.id, gateway, zone: it.zone, is_leaving: it.is_leaving })
         };
         let mut candidates: Vec<Candidate> = Vec::new();
@@ -218,7 +236,27 @@ pub struct ViewChanges {
     forgotten: BTreeSet<MemberId>,
 }
 
+impl ViewChanges {
+    /// Says that the member takes [`Question::Post`]. It forgets an id that no member has, which does nothing in any release.
+    pub fn offering_post(mut self) -> Self {
+        self.forgotten.insert(ebb_net::GATEWAY);
+        self
+    }
+
+    pub(super) fn offers_post(&self) -> bool {
+        self.forgotten.contains(&ebb_net::GATEWAY)
+    }
+}
+
 impl View {
+    /// The members that carry local gateways' letters, with their addresses. They are the oldest that are up.
+    pub(super) fn post_offices(&self) -> Vec<(MemberId, Option<SocketAddr>)> {
+        let mut all = self.by_seniority();
+        all.extend(self.members.iter().filter(|it| it.is_leaving));
+        all.sort_by_key(|it| !it.is_up);
+        all.into_iter().take(POST_OFFICES).map(|it| (it.id, it.address)).collect()
+    }
+
     /// The members that are some shard's primary.
     pub fn leaders(&self) -> BTreeSet<MemberId> {
         self.primaries.iter().flatten().copied().collect()
@@ -346,6 +384,23 @@ mod tests {
             (false, None, Some(MemberId(1)));
         assert!(bytes_to_send(&large) < 64);
         bytes_to_send(&view(16, 990..1010));
+    }
+
+    #[test]
+    fn a_failed_probe_ends_a_holder_only_if_its_member_is_down() {
+        let gateway = |id: u32| SocketAddr::from(([10, 0, 0, id as u8], 1));
+        let member = |id| MemberView {
+            id: MemberId(id),
+            address: None,
+            zone: Some(id),
+            is_up: id != 3,
+            is_leaving: false,
+            gateway: Presence::At(GatewayAddress { main: gateway(id), has_side_ports: false }),
+        };
+        let view = View { members: (1..=3).map(member).collect(), ..View::default() };
+        let outlook = Outlook { view, unfit: (1..=3).map(gateway).collect(), ..Outlook::default() };
+        assert_eq!(outlook.ranking(gateway(9)).candidates, []);
+        assert!(outlook.holders(gateway(9)).candidates.iter().map(|it| it.gateway).eq([1, 2].map(gateway)));
     }
 
     #[test]

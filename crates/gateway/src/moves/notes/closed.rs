@@ -28,13 +28,6 @@ pub struct LeftKeys {
 #[derive(Default)]
 pub(super) struct ClosedWatches(BTreeMap<u64, (Vec<KeyState>, Time)>);
 
-impl LeftKeys {
-    pub(super) fn add(&mut self, other: Self) {
-        self.losses.extend(other.losses);
-        self.states.extend(other.states);
-    }
-}
-
 impl ClosedWatches {
     pub fn add(&mut self, loss: u64, states: Vec<KeyState>, now: Time) {
         self.prune(now);

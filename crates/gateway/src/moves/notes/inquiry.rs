@@ -1,13 +1,17 @@
 //! What a gateway asks the holders and authors of notes before a transaction, and what it makes of their answers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Weak;
 
 use ebb_protocol::Time;
 use ebb_resp::KeyState;
 
-use super::holders::{Quorum, holders};
-use super::{Asker, Author, Ending, Kept, NoteMessage, Notes, Round, Watcher};
+use super::holders::Quorum;
+use super::{
+    ANSWER_WITHIN, Asker, Author, Ending, Kept, NoteMessage, Notes, QUORUM_WITHIN, RETRY_EVERY, Round,
+    Watcher,
+};
 use crate::moves::letter::Caller;
 use crate::moves::retries::{Attempt, Suspect};
 use crate::ranking::Ranking;
@@ -31,6 +35,8 @@ pub struct Inquired {
     ranking: Option<u64>,
     /// The notes of silent authors that a transaction has since made void.
     void: BTreeSet<(Author, u64)>,
+    /// It has had a transaction, and its client takes no watch from one open connection to another.
+    pub is_past_suspicion: bool,
 }
 
 impl Inquired {
@@ -55,10 +61,22 @@ impl Ending {
     }
 }
 
+impl Round {
+    /// Lets those whose ports were closed be asked again, while there is time for an answer.
+    fn forget_refusals(&mut self, among: &BTreeSet<SocketAddr>, now: Time) {
+        let due = self.began + RETRY_EVERY * (self.retries + 1);
+        if (due..self.began + QUORUM_WITHIN - ANSWER_WITHIN).contains(&now) {
+            self.retries += 1;
+            let has_answered = |to: &SocketAddr| self.answered.iter().any(|it| it.gateway == *to);
+            self.asked.retain(|to, until| !(until.is_zero() && among.contains(to)) || has_answered(to));
+        }
+    }
+}
+
 impl Notes {
     /// Those that a connection's first inquiry under a ranking lacks. Its later ones only follow up notes.
     fn unmet_quorums(&self, caller: Caller, inquired: &Inquired, round: &Round) -> Vec<Quorum> {
-        if inquired.ranking == Some(self.ranking_number) {
+        if inquired.ranking == Some(self.ranking_number) || inquired.is_past_suspicion {
             return Vec::new();
         }
         self.rankings.to_ask(caller.source).filter(|quorum| !round.meets(quorum, self.me)).collect()
@@ -85,12 +103,12 @@ impl Notes {
         if inquired.round.is_none() && !is_due {
             return true;
         }
-        let mut gateways = holders(ranking, caller.source);
+        let mut gateways = self.rankings.holders_of(caller.source);
         let concerned = slot.filter(|_| caller.is_anywhere());
         gateways.extend(notes.iter().filter(|it| it.concerns(concerned)).map(|it| it.author.gateway));
-        gateways.remove(&self.me.gateway);
+        gateways.retain(|it| *it != self.me.gateway && !self.rankings.is_private(caller.source));
         let (number, _) = *inquired.round.insert(round.unwrap_or_else(|| {
-            let number = self.begin_round(true, now);
+            let number = self.begin_round(Some((caller, slot)), now);
             self.call_roll(Asker::Connection(watcher.clone()), number, (caller, slot), now);
             (number, slot)
         }));
@@ -102,12 +120,13 @@ impl Notes {
         }
         // Former holders are asked only now, since the present ones mostly include one.
         let unmet = self.unmet_quorums(caller, inquired, &self.rounds[&number]);
-        for &to in unmet.iter().flat_map(|quorum| &quorum.among) {
-            if to != self.me.gateway {
-                self.send(number, to, NoteMessage::Ask { number, caller, slot }, now);
-            }
-        }
-        unmet.iter().all(|quorum| self.awaits(&self.rounds[&number], quorum, now).is_none())
+        let mut lacking = BTreeSet::from_iter(unmet.iter().flat_map(|quorum| &quorum.among).copied());
+        lacking.remove(&self.me.gateway);
+        self.rounds.entry(number).and_modify(|round| round.forget_refusals(&lacking, now));
+        lacking
+            .into_iter()
+            .for_each(|to| self.send(number, to, NoteMessage::Ask { number, caller, slot }, now));
+        unmet.is_empty() || now >= self.rounds[&number].began + QUORUM_WITHIN
     }
 
     /// Due as that transaction starts. Finds the watches that were lost, or are at a gateway that no longer answers.
@@ -120,13 +139,15 @@ impl Notes {
         now: Time,
     ) {
         let Some((round, _)) = inquired.round.take() else { return };
-        let round = self.rounds.remove(&round).unwrap_or(Round { is_an_inquiry: true, ..Round::default() });
+        let round = self
+            .rounds
+            .remove(&round)
+            .unwrap_or(Round { subject: Some((caller, attempt.slot)), ..Round::default() });
         if !self.unmet_quorums(caller, inquired, &round).is_empty() {
             *unanswered_since = Some(round.began).max(*unanswered_since);
         }
         inquired.ranking = Some(self.ranking_number);
-        let Round { asked, answered, losses, mut left_keys, .. } = round;
-        let mut losses = Vec::from_iter(losses.into_values());
+        let Round { asked, answered, mut losses, mut left_keys, .. } = round;
         let suspect = |id, watches, may_have_run| Suspect {
             id,
             watches,
@@ -135,8 +156,8 @@ impl Notes {
             may_be_finished: false,
         };
         let own = self.losses(caller, attempt.slot);
-        left_keys.add(self.closed.of(&own));
-        losses.extend(own);
+        left_keys.insert(self.me.gateway, self.closed.of(&own));
+        losses.extend(own.into_iter().map(|loss| ((self.me.gateway, loss.number), loss)));
         for kept in self.kept.get_mut(&caller).into_iter().flat_map(BTreeMap::values_mut) {
             kept.prune(now);
             let Kept { note, alive_at, .. } = kept;
@@ -155,14 +176,16 @@ impl Notes {
                     |slot| note.slots.get(&slot).copied().unwrap_or(0),
                 );
                 suspects.extend((watches > 0).then(|| suspect((note.version, *alive_at), watches, true)));
-                losses.extend(note.finished_on(attempt.slot));
+                losses.extend(note.finished_on(attempt.slot).map(|loss| ((gateway, loss.number), *loss)));
             }
         }
         if Ending::Closed.concerns(attempt) {
-            losses.retain(|loss| !left_keys.losses.contains(&loss.number));
-            states.extend(left_keys.states);
+            losses.retain(|(gateway, number), _| {
+                !left_keys.get(gateway).is_some_and(|it| it.losses.contains(number))
+            });
+            states.extend(left_keys.into_values().flat_map(|it| it.states));
         }
-        suspects.extend(losses.iter().filter(|loss| loss.ending.concerns(attempt)).map(|loss| Suspect {
+        suspects.extend(losses.values().filter(|loss| loss.ending.concerns(attempt)).map(|loss| Suspect {
             may_be_finished: !loss.ending.is_cut(),
             ..suspect((loss.number, Time::ZERO), 1, loss.ending.is_behind_exec())
         }));

@@ -1,3 +1,5 @@
+mod guests;
+
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Mutex;
 
@@ -7,7 +9,7 @@ use ebb_protocol::format::Feature;
 use super::holders::holders;
 use super::*;
 use crate::forward::LONGEST_LIFETIME;
-use crate::moves::{Attempt, Cleared, Message, Moves, Refusal};
+use crate::moves::{Attempt, Cleared, Letter, Message, Moves, Office, Refusal};
 use crate::ranking::Candidate;
 
 const CALLER: Caller = Caller { source: IpAddr::V4(Ipv4Addr::LOCALHOST), library: 1 };
@@ -32,6 +34,7 @@ struct Cluster {
     /// They run, but no letter reaches them or leaves them.
     cut_off: BTreeSet<usize>,
     full_disks: BTreeSet<usize>,
+    offices: BTreeMap<SocketAddr, Office>,
     features: Features,
     processes: u32,
     now: Time,
@@ -49,7 +52,15 @@ fn ranking(gateways: impl Iterator<Item = usize>) -> Ranking {
         zone: Some(it as u32 / 2),
         is_leaving: false,
     };
-    Ranking { candidates: gateways.filter(|it| *it < GATEWAYS - 1).map(candidate).collect(), endpoint: None }
+    let candidates = gateways.filter(|it| *it < GATEWAYS - 1).map(candidate).collect();
+    Ranking { candidates, endpoint: None }
+}
+
+fn follow(moves: &mut Moves, ranking: &Ranking, now: Time) {
+    match moves.notes.rankings.is_local() {
+        true => moves.set_holders(Some(ranking.clone()), now),
+        false => moves.set_ranking(ranking.clone(), BTreeSet::new(), now),
+    }
 }
 
 fn holders_of(caller: Caller) -> BTreeSet<usize> {
@@ -81,25 +92,32 @@ impl Cluster {
     /// Takes those that don't run out of every ranking, as the members do within seconds.
     fn drop_the_dead(&mut self) {
         let ranking = ranking(self.running.keys().copied());
-        self.running.values_mut().for_each(|it| it.set_ranking(ranking.clone(), BTreeSet::new(), self.now));
+        self.running.values_mut().for_each(|it| follow(it, &ranking, self.now));
     }
 
     fn step(&mut self) {
         self.now += Duration::from_millis(10);
         for letter in Vec::from_iter(self.running.values_mut().flat_map(|it| it.step(self.now).letters)) {
-            let is_cut = [letter.from, letter.to].iter().any(|it| self.cut_off.contains(&it.port().into()));
-            let receiver = self.running.get_mut(&letter.to.port().into());
-            let Some(moves) = receiver.filter(|_| !is_cut || letter.to == letter.from) else { continue };
-            if let (true, Message::Notes(NoteMessage::Keep { notes, .. })) =
-                (letter.to == letter.from, &letter.message)
-            {
-                if self.full_disks.contains(&letter.to.port().into()) {
-                    continue;
+            self.post(letter).into_iter().for_each(|letter| self.deliver(letter));
+        }
+    }
+
+    fn deliver(&mut self, letter: Letter) {
+        let number_of =
+            |address| self.running.iter().find(|(_, it)| it.notes.me.gateway == address).map(|it| *it.0);
+        let (from, Some(to)) = (number_of(letter.from), number_of(letter.to)) else { return };
+        let moves = self.running.get_mut(&to).unwrap();
+        match &letter.message {
+            Message::Notes(NoteMessage::Keep { notes, .. }) if from == Some(to) => {
+                if self.full_disks.contains(&to) {
+                    return;
                 }
                 self.disks.insert(moves.notes.me, notes.clone());
             }
-            moves.receive(letter, self.now);
+            _ if from != Some(to) && from.iter().chain([&to]).any(|it| self.cut_off.contains(it)) => return,
+            _ => {}
         }
+        moves.receive(letter, self.now);
     }
 
     fn wait(&mut self, seconds: u32) {
@@ -385,7 +403,7 @@ fn the_death_of_every_holder_stops_first_transactions_for_a_minute() {
 /// Returns the gateways that are left, once `holders` have been out of the ranking for a second and are then switched off.
 fn retire(cluster: &mut Cluster, holders: &BTreeSet<usize>) -> usize {
     let ranking = ranking((0..GATEWAYS).filter(|it| !holders.contains(it)));
-    cluster.running.values_mut().for_each(|it| it.set_ranking(ranking.clone(), BTreeSet::new(), cluster.now));
+    cluster.running.values_mut().for_each(|it| follow(it, &ranking, cluster.now));
     cluster.wait(1);
     cluster.running.retain(|it, _| !holders.contains(it));
     cluster.cut_off.clear();
@@ -706,10 +724,51 @@ fn a_file_that_is_behind_its_author_ends_no_note() {
 }
 
 #[test]
-fn a_watch_that_is_cut_spares_the_old_connections_of_local_gateways() {
-    let (mut cluster, mut old) = (Cluster::default(), Line::default());
-    cluster.running.insert(0, Moves::local(address(0), 0, Features::default()));
-    assert!(!cluster.refuses(0, Some(7), &mut old));
-    cluster.lose(0, CUT);
-    assert!(!cluster.refuses(0, Some(7), &mut old) && cluster.refuses(0, Some(7), &mut Line::default()));
+fn holders_that_die_in_turn_stop_only_what_was_watched() {
+    let (mut cluster, holders) = (Cluster::new(), holders_of(callers(0)[1]));
+    let _watch = cluster.watch(*holders.first().unwrap(), 7);
+    for holder in holders {
+        cluster.running.remove(&holder);
+        cluster.drop_the_dead();
+        cluster.wait(3);
+    }
+    cluster.running.remove(&(GATEWAYS - 1));
+    assert_eq!([7, 8].map(|slot| cluster.refusals(Some(slot))), [2, 0]);
+}
+
+#[test]
+fn silence_after_a_change_of_gateways_stops_only_a_connection_that_may_take_a_watch_over() {
+    for is_past_suspicion in [false, true] {
+        let (mut cluster, mut line) = (Cluster::new(), Line::default());
+        assert!(!cluster.refuses(GATEWAYS - 1, Some(7), &mut line));
+        cluster.running.remove(&0);
+        cluster.drop_the_dead();
+        cluster.cut_off.insert(GATEWAYS - 1);
+        line.1[0].is_past_suspicion = is_past_suspicion;
+        assert_eq!(cluster.refuses(GATEWAYS - 1, Some(7), &mut line), !is_past_suspicion);
+    }
+}
+
+#[test]
+fn a_gateway_whose_dials_are_refused_shrinks_no_quorum() {
+    let (mut cluster, alone) = (Cluster::new(), GATEWAYS - 1);
+    cluster.cut_off.insert(alone);
+    (0..alone).for_each(|it| cluster.running.get_mut(&alone).unwrap().note_death(address(it), Time::ZERO));
+    assert!(!cluster.takes_a_watch(alone));
+    cluster.wait(70);
+    assert!(cluster.refuses(alone, Some(8), &mut Line::default()));
+}
+
+#[test]
+fn an_inquiry_reaches_holders_that_are_restarting() {
+    let (mut cluster, asker, mut line) = (Cluster::new(), GATEWAYS - 1, Line::default());
+    cluster.cut_off.insert(asker);
+    for _ in 0..30 {
+        let moves = cluster.running.get_mut(&asker).unwrap();
+        assert!(!moves.has_inquired((callers(0), Some(7)), (&mut line.1, &Weak::new()), cluster.now));
+        (0..asker).for_each(|it| moves.note_death(address(it), cluster.now));
+        cluster.step();
+    }
+    cluster.cut_off.clear();
+    assert!(!cluster.refuses(asker, Some(7), &mut line));
 }

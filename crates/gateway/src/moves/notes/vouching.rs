@@ -129,7 +129,7 @@ impl Notes {
                 Asker::Connection(_) => {
                     let Some(round) = self.rounds.get_mut(&call.number) else { continue };
                     round.awaits_a_roll_call = false;
-                    round.add(losses);
+                    round.add(self.me.gateway, losses);
                 }
             }
         }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -15,7 +15,7 @@ use tokio::sync::mpsc::{self, Receiver, Sender};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::moves::{Author, DELIVER_WITHIN, Letter, Message, Note, NoteMessage, REMEMBERED_FOR};
+use crate::moves::{Author, DELIVER_WITHIN, Letter, Message, Note, NoteMessage, REMEMBERED_FOR, token_at};
 use crate::server::Role;
 use crate::server::contacts::{Contacts, log_in};
 
@@ -27,29 +27,51 @@ const AGE_EVERY: Duration = Duration::from_secs(600);
 /// Each process has a file for each cluster, since a successor runs beside its predecessor.
 type Saved = (Author, Vec<Note>);
 
+/// By where they lead. `None` stands for the disk.
 #[derive(Default)]
-pub struct Queues(BTreeMap<SocketAddr, Sender<Letter>>);
+pub struct Queues(Mutex<BTreeMap<Option<SocketAddr>, Sender<Letter>>>);
 
 impl Queues {
-    pub fn send(&mut self, contacts: &Arc<Contacts>, letter: Letter) {
-        let queue = self.0.entry(letter.to).or_insert_with(|| {
+    pub fn send(&self, contacts: &Arc<Contacts>, letter: Letter) {
+        if letter.to == letter.from && matches!(letter.message, Message::Notes(NoteMessage::Keep { .. })) {
+            self.push(contacts, None, letter);
+        } else if contacts.role.token().is_some() {
+            contacts.post.lines.send(letter);
+        } else if token_at(letter.to).is_some() {
+            let offices = contacts.outlook.borrow().view.post_offices().into_iter();
+            offices
+                .filter_map(|(_, address)| address)
+                .for_each(|it| self.push(contacts, Some(it), letter.clone()));
+        } else {
+            self.push(contacts, Some(letter.to), letter);
+        }
+    }
+
+    fn push(&self, contacts: &Arc<Contacts>, to: Option<SocketAddr>, letter: Letter) {
+        let mut queues = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let queue = queues.entry(to).or_insert_with(|| {
             let (queue, letters) = mpsc::channel(MOST_QUEUED);
-            match letter.to == contacts.address {
-                true => tokio::spawn(save_all(contacts.clone(), letters)),
-                false => tokio::spawn(deliver_all(contacts.clone(), letters)),
+            match to {
+                None => tokio::spawn(save_all(contacts.clone(), letters)),
+                Some(to) => tokio::spawn(deliver_all(contacts.clone(), to, letters)),
             };
             queue
         });
         // A letter may be lost.
         let _ = queue.try_send(letter);
     }
+
+    /// Ends their tasks, each of which keeps the service alive.
+    pub fn close(&self) {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).clear();
+    }
 }
 
-async fn deliver_all(contacts: Arc<Contacts>, mut letters: Receiver<Letter>) {
+async fn deliver_all(contacts: Arc<Contacts>, to: SocketAddr, mut letters: Receiver<Letter>) {
     while let Some(mut last) = letters.recv().await {
         // A kept connection may have ended under the last letter.
         for _ in 0..2 {
-            if deliver(&contacts, &mut last, &mut letters).await.is_ok() {
+            if deliver(&contacts, to, &mut last, &mut letters).await.is_ok() {
                 break;
             }
         }
@@ -58,10 +80,11 @@ async fn deliver_all(contacts: Arc<Contacts>, mut letters: Receiver<Letter>) {
 
 async fn deliver(
     contacts: &Contacts,
+    to: SocketAddr,
     last: &mut Letter,
     more: &mut Receiver<Letter>,
 ) -> Result<(), NetError> {
-    let socket = timeout(DELIVER_WITHIN, log_in(contacts, last.to)).await.map_err(io::Error::from);
+    let socket = timeout(DELIVER_WITHIN, log_in(contacts, to)).await.map_err(io::Error::from);
     // They are stale, and would hold up new ones when the gateway is back.
     while socket.is_err() && more.try_recv().is_ok() {}
     let (mut replies, mut socket) = tokio::io::split(socket??);
@@ -95,9 +118,7 @@ async fn save_all(contacts: Arc<Contacts>, mut letters: Receiver<Letter>) {
                 tracing::warn!("cannot save which slots are watched, so WATCH may fail: {error}");
             }
         }
-        for letter in batch.drain(..).filter(|_| !has_failed) {
-            contacts.post.moves(|moves, now| moves.receive(letter, now));
-        }
+        batch.drain(..).filter(|_| !has_failed).for_each(|letter| contacts.post.take(letter));
     }
 }
 
