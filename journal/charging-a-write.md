@@ -19,5 +19,7 @@ Scripts counted their own writes, collections had a dry run on a full shard, and
 | Admit first, and charge afterwards | One entry may have 32 MiB, and a script that only deletes couldn't be told from one that doesn't |
 | **Count in the shard's view, which has every write** | Chosen |
 
-**Cost.** A write that finds no room runs twice or more. With ample room a plain `SET` costs one sum and one comparison more.
+**Cost.** A write that finds no room runs twice or more. With ample room a plain `SET` costs one sum and one comparison more, and that is lost in the noise.
+In a debug build on a crowded machine, three members together spent 32.2, 32.7 and 29.0 µs of user time on a `SET` of 100 bytes before, and 32.4, 30.1 and 32.5 after, in alternate runs.
+For 500 KB that was 9.8 to 10.1 ms before, and 9.5 to 9.9 after. With 64 clients that overwrote 16 values of 8 MB on disks of 1,000 MiB, one run each gave 131 writes before and 97 after, and left at least 126 and 356 MiB free.
 A gateway no longer sees a queue of writes to a full shard, so it refuses them as an overload only when they carry many bytes.

@@ -344,6 +344,11 @@ impl<C: Command> Admission<C> {
         let wanting =
             unblocked.filter_map(|turn| self.lines[turn].front()).filter(|first| first.wanted_room > 0);
         self.first_for_room = wanting.map(|first| (first.began(), first.wanted_room)).min();
+        // Room goes to the oldest write, even if that has been given back meanwhile. The other lines keep their order.
+        let wanting_disk = |turn: &_| self.lines[turn].front().filter(|first| first.wanted_disk > 0);
+        if self.turns.iter().any(|turn| wanting_disk(turn).is_some()) {
+            self.turns.make_contiguous().sort_by_cached_key(|turn| wanting_disk(turn).map(Waiting::began));
+        }
         let (starts_before, mut served) = (self.starts_left, Vec::new());
         for _ in 0..self.turns.len() {
             let turn @ (link, _) = self.turns.pop_front().expect("counted");

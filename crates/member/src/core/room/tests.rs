@@ -21,6 +21,8 @@ struct Cluster {
     record: ShardRecord,
     sent: u64,
     serials: Serials,
+    /// Of the next requests, at their gateway.
+    age_micros: u32,
 }
 
 impl Cluster {
@@ -38,7 +40,7 @@ impl Cluster {
         let epoch = Epoch { number: 1, primary: MemberId(0), replicas: (0..3).map(replica).collect() };
         let record =
             ShardRecord { proposed: Some(Proposal { epoch, forced: Forced::No }), ..Default::default() };
-        let mut cluster = Self { members, record, sent: 0, serials: Serials::default() };
+        let mut cluster = Self { members, record, sent: 0, serials: Serials::default(), age_micros: 0 };
         cluster.publish();
         cluster.run();
         // An epoch's first write is always sent again.
@@ -100,7 +102,8 @@ impl Cluster {
         let (session, turn) = (Session { generation: 1, id: 1 }, request.may_write().then_some(turn));
         let stamp = Stamp { slot: request.slot(), session, after: 0, turn };
         let id = CopyId { request: self.sent, copy: 0 };
-        self.members[0].take(1, Forward { id, stamp, age_micros: 0, sent: None, operation: Some(request) });
+        let age_micros = self.age_micros;
+        self.members[0].take(1, Forward { id, stamp, age_micros, sent: None, operation: Some(request) });
     }
 
     /// The verdicts that come without any time passing.
@@ -185,6 +188,18 @@ fn a_primary_with_no_room_holds_a_pop_and_runs_deletions_and_reads() {
     assert_eq!(cluster.ask(Request::get("key".into())), [Verdict::Done("$-1\r\n".into())]);
     cluster.members[0].store_mut().lacks_room_for.clear();
     assert_eq!(cluster.run(), done());
+}
+
+#[test]
+fn room_goes_first_to_the_write_that_has_waited_longest_at_any_place() {
+    let mut cluster = Cluster::new();
+    cluster.pass(100);
+    cluster.members[0].store_mut().lacks_room_for = vec![Taker::Primary];
+    cluster.send(script("set young 1"));
+    cluster.age_micros = 50_000;
+    cluster.send(set("old", 1));
+    cluster.members[0].store_mut().lacks_room_for.clear();
+    assert_eq!(cluster.run(), [vec![Verdict::Done("+OK\r\n".into())], done()].concat());
 }
 
 #[test]
