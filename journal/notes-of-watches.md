@@ -97,11 +97,12 @@ Each of these has the bytes and times of an ordinary use, which refusing would s
 | The client returns from another address, a minute after the first refusal | Any other machine's first transaction | One client's fault would cost every machine errors for a day |
 | All three holders die with the author, and the client returns a minute later | Any first transaction beside long-dead hosts | It would be refused for good |
 
-Two more need several faults within seconds, and were only reasoned. One holder misses a note, and is the only one to outlive the others before the note is repeated 10 s later. Or a pipeline has sent `EXEC` before its `WATCH` could fail, and is cut between the two replies as its gateway dies.
+Two more need several faults within seconds. One holder misses a note, and is the only one to outlive the others before the note is repeated 10 s later. Or a pipeline has sent `EXEC` before its `WATCH` could fail, and is cut between the two replies as its gateway dies.
 
 ### A second look
 
 A review called the second and third rows a choice, since taking the watch over would refuse only if its key had changed. We ran that rule on plain use, with a library's name standing in for it. One script watches a key, finds nothing to do and exits. A second
 increments the key, and a third does so in a transaction. On a healthy cluster, 50 of 50 such transactions were refused, against none for nameless scripts today. So it would cost plain use its transactions, and a longer limit than 30 s would do the same for longer. Both stay.
 
-The first of the two cases with several faults would need two holders of each recent ranking. That refuses every first transaction for a minute after two zones are lost, which `dead_hosts_stop_ordinary_transactions` forbids. Neither case was tried on real processes.
+The first of the two cases with several faults shows on real processes, and is open (`lone_holder_that_missed_a_note_runs_exec`). To the holder that is left, it looks like the loss of two gateways with no watch at all. We weighed two fixes, and built neither.
+Needing two holders of each recent ranking refuses every first transaction for a minute after that loss, which `dead_hosts_stop_ordinary_transactions` forbids. Needing all three for a note lets one frozen gateway fail every `WATCH` until the map drops it. The second case wasn't run.
