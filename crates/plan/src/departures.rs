@@ -83,6 +83,7 @@ pub fn record_departures(
     preview: &mut Preview,
     now: Timestamp,
 ) -> Cluster {
+    let snapshot = &with_chosen_hosts(snapshot, before, intent);
     let world = World::new(snapshot, seen, now);
     let plan = Membership::plan(&world);
     let mut leavers = earlier_departures(&world, &plan, before);
@@ -93,13 +94,16 @@ pub fn record_departures(
     // A cancel may only have put a rollout's own keys back, so it gives no limits.
     let given =
         if intent == Intent::Cancel { Limits::default() } else { given(before, world.cluster, flags) };
+    // Leavers without a window drain in the others', and a further one might share no hour with that.
+    let has_a_window = leavers.iter().any(|(member, it)| it.limits.window.is_some() && goes_on(member));
+    let stricter = Limits { window: given.window.clone().filter(|_| !has_a_window), ..given.clone() };
     let (mut has_earlier_leavers, mut has_kept_any) = (false, false);
     for (member, departure) in leavers.iter_mut().filter(|(_, it)| it.cause.is_planned()) {
         let asked = given.or(&departure.limits).binding();
         departure.limits = if intent == Intent::Limit || !Guard::LeaversKeepTheirLimits.holds() {
             asked.clone()
         } else {
-            departure.limits.tightened(&given)
+            departure.limits.tightened(&stricter)
         };
         has_earlier_leavers |= goes_on(member);
         has_kept_any |= goes_on(member) && departure.limits != asked;
@@ -128,6 +132,15 @@ pub fn record_departures(
         format!("members that were already leaving keep their own limits; to change those, give `ebb scale {name}` only limits")
     }));
     cluster
+}
+
+/// A cancel keeps a cluster on a host that it doesn't select only until somebody gives it another selector.
+fn with_chosen_hosts(snapshot: &Snapshot, before: &Cluster, intent: Intent) -> Snapshot {
+    let mut after = snapshot.clone();
+    if intent != Intent::Cancel && after.cluster.spec.host_selector != before.spec.host_selector {
+        after.cluster.requests.stays_on.retain(|host| snapshot.hosts.get(host).is_some_and(|it| it.retiring));
+    }
+    after
 }
 
 /// Those of the members that were leaving, except for any that the request has spared before they were marked.

@@ -46,6 +46,14 @@ fn is_suspect(world: &World, id: MemberId) -> bool {
         || [Hindrance::Damaged, Hindrance::Unreadable].iter().any(|kind| world.reported(*kind, id).is_some())
 }
 
+/// The operator gave the member up, but it is sound again. Its drain has no limits, but is no reason to lift others'.
+fn has_come_back(world: &World, id: MemberId) -> bool {
+    let is_sound = |it: &Member| world.may_serve(it) && !it.host.is_some_and(|host| host.forgotten);
+    departures::of(world, id).cause == DepartureCause::Unasked
+        && world.members.get(&id).is_some_and(is_sound)
+        && !is_suspect(world, id)
+}
+
 /// The leavers that have yet to be drained, those that are excluded first.
 fn draining<'w>(world: &'w World) -> Vec<(MemberId, Option<&'w MemberView>)> {
     let has_data = |view: &MemberView| view.standing == Standing::Excluded && view.replicas > 0;
@@ -77,7 +85,7 @@ impl CopyLimits {
         let (mut has_planned_drains, mut cannot_wait) = (false, false);
         for (id, view) in draining(world) {
             let Some(limits) = of_leaver(world, id).filter(|_| !is_suspect(world, id)) else {
-                cannot_wait |= view.is_some_and(|it| it.up && it.replicas > 0);
+                cannot_wait |= view.is_some_and(|it| it.up && it.replicas > 0) && !has_come_back(world, id);
                 continue;
             };
             has_planned_drains = true;
@@ -122,6 +130,20 @@ pub fn on_copies(world: &World) -> Limits {
 /// Marked leavers that may not be excluded yet, since they would be drained in another leaver's window and outside their own.
 pub fn deferred_leavers(world: &World) -> BTreeSet<MemberId> {
     CopyLimits::new(world).deferred
+}
+
+/// Takes the successors of deferred leavers out of the plan, since the coordinators would begin to fill them at once.
+pub fn defer_joiners(world: &World, plan: &mut Membership) {
+    let mut all = CopyLimits::new(world);
+    for &id in plan.leavers.keys().filter(|id| !is_suspect(world, **id)) {
+        if of_leaver(world, id).is_some_and(|limits| !all.add(&limits, world.now)) {
+            all.deferred.insert(id);
+        }
+    }
+    for id in all.deferred.into_iter().filter(|id| departures::of(world, *id).cause.is_displacement()) {
+        let successor = plan.joiners.iter().rposition(|new| new.host.zone == world.members[&id].zone());
+        successor.map(|index| plan.joiners.remove(index));
+    }
 }
 
 /// The strictest of what a change's leavers keep to, whether or not they are marked yet.

@@ -159,7 +159,8 @@ fn operate(world: &World, seen: &Observation, lease: u64, mut draft: Draft) -> S
     resize_volumes(world, plan.obstacle.is_none() && !awaits_sizes, &mut draft);
     if !paused {
         if !crate::shards::splits_are_due(world, seen) && !awaits_sizes {
-            let feasible = plan.feasible(world);
+            let mut feasible = plan.feasible(world);
+            limits::defer_joiners(world, &mut feasible);
             mark_leavers(world, &feasible, &mut draft);
             add_joiners(world, &feasible, &mut draft);
         }

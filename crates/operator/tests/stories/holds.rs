@@ -108,10 +108,11 @@ fn a_cancel_keeps_a_held_leaver_whose_host_has_lost_its_label_until_somebody_ask
         hosts: hosts.to_vec(),
         labels: [("pool".into(), pool.map(Into::into))].into(),
     };
-    for pool in [Some("gold"), None] {
+    let selecting = |pool| apply(&format!("{SIX}, hostSelector: {{pool: {pool}}}"));
+    for (pool, drops_the_selector) in [(Some("gold"), false), (None, false), (None, true)] {
         let mut model = Model::with_zones("abc");
         model.ask(label(&Vec::from_iter(model.core.objects().hosts.keys().cloned()), Some("gold")));
-        model.ask(apply(&format!("{SIX}, hostSelector: {{pool: gold}}")));
+        model.ask(selecting("gold"));
         model.converge();
         let (members, host) = (model.members(), [model.host_of(MemberId(1))]);
         model.ask(limited(label(&host, None), "hold: 1h"));
@@ -120,7 +121,11 @@ fn a_cancel_keeps_a_held_leaver_whose_host_has_lost_its_label_until_somebody_ask
         model.run_for(30);
         assert_eq!(model.members(), members);
         model.assert_waits_on("to match the hostSelector again");
-        model.ask(label(&host, pool));
+        if drops_the_selector {
+            model.ask(apply(SIX));
+            model.converge();
+        }
+        model.ask(if drops_the_selector { selecting("gold") } else { label(&host, pool) });
         model.converge();
         assert_eq!(model.members() == members, pool.is_some());
     }
@@ -177,19 +182,37 @@ fn leavers_whose_windows_share_no_hour_take_turns() {
 }
 
 #[test]
-fn an_excluded_leaver_that_is_given_a_window_waits_for_its_turn_too() {
-    let mut model = cluster(NINE);
-    model.ask(limited(scale(8), MORNINGS));
-    model.ask(limited(scale(7), "window: any"));
-    model.run_for(2);
-    model.ask(limited(apply("members: 7, coordinators: 3, shards: 64"), "window: 12:00-13:00"));
-    for drained in 1..=2 {
+fn a_later_window_moves_no_data_of_an_earlier_leaver_nor_its_own_before_its_turn() {
+    let mut model = cluster("members: 3, coordinators: 3, shards: 64");
+    for (member, window) in [(3, "12:00-13:00"), (1, "any"), (2, "06:00-07:00")] {
+        model.ask(limited(retire(&[model.host_of(MemberId(member))], false), &format!("window: {window}")));
         model.run_for(2);
-        model.skip(Duration::from_hours(6));
-        model.run_for(20);
-        assert!(model.reached(Stage::Drained).len() <= drained);
     }
+    model.skip(Duration::from_hours(6));
+    assert_eq!(copied_in(&mut model, 10), 0);
+    assert_eq!(model.members().len(), 5, "the last leaver's successor would be filled in the first's window");
+    model.skip(Duration::from_hours(6));
+    model.run_for(30);
+    assert_eq!(model.reached(Stage::Drained), [1, 3].map(MemberId).into());
     model.skip(Duration::from_hours(18));
+    model.converge();
+}
+
+#[test]
+fn a_dead_member_that_comes_back_opens_nobodys_window() {
+    let mut model = cluster("members: 9, coordinators: 3, shards: 2048, replaceAfter: 10s");
+    model.ask(limited(scale(8), MORNINGS));
+    model.run_for(2);
+    let leaver = *model.reached(Stage::Marked).first().unwrap();
+    let replicas = |model: &Model| model.database.member(leaver).unwrap().replicas;
+    let before = replicas(&model);
+    model.frozen.insert(MemberId(2));
+    model.run_until("its replacement", |model| model.members().len() == 10);
+    model.run_for(2);
+    model.frozen.clear();
+    model.run_for(10);
+    assert_eq!(replicas(&model), before);
+    model.skip(Duration::from_hours(6));
     model.converge();
 }
 
