@@ -51,3 +51,7 @@ deaths and maintenances. Its checks use only the replies and true time. No held 
 
 The first version of the rule passed 500 seeds, and then failed about one in 250. It put off only leavers that weren't excluded yet. But a later request can give an excluded leaver a window that shares no hour with
 another's, and one of the two was then drained in the other's window. Such a leaver's exclusion is now lifted until its turn.
+
+After a lost store, leavers that were drained long ago are marked again, and their window once let a late host's member drain. So leavers without data now count last.
+
+A model's independent test of the first version found five more cases on real processes. [They are fixed](bugs/limits-of-other-leavers-and-clusters.md).

@@ -25,7 +25,9 @@ with Lab() as lab:
 
     def runs_only(program):
         version = subprocess.check_output([program, "--version"], text=True).split()[1]
-        return all(pod.get("version", "").startswith(version) for pod in lab.get("pods").values())
+        # The orchestrator restarts on the way.
+        pods = lab.ebb("get", "pods", "-o", "json", check=False)
+        return pods.returncode == 0 and all(it.get("version", "").startswith(version) for it in json.loads(pods.stdout))
 
     steps = [(NEW, ["--to", NEW]), (OLD, ["--rollback"]), (NEW, ["--to", NEW])]
     for program, flags in [] if "--control" in sys.argv else steps:

@@ -54,7 +54,8 @@ fn has_come_back(world: &World, id: MemberId) -> bool {
         && !is_suspect(world, id)
 }
 
-/// The leavers that have yet to be drained, those that are excluded first.
+/// The leavers that have yet to be drained, in the order in which their windows count. Those that have data and can't
+/// easily be deferred come first.
 fn draining<'w>(world: &'w World) -> Vec<(MemberId, Option<&'w MemberView>)> {
     let has_data = |view: &MemberView| view.standing == Standing::Excluded && view.replicas > 0;
     let members = world
@@ -62,7 +63,14 @@ fn draining<'w>(world: &'w World) -> Vec<(MemberId, Option<&'w MemberView>)> {
         .filter(|it| it.stage.is_some_and(|at| at < Stage::Drained) || it.view.is_some_and(has_data));
     let strays = world.strays.iter().filter(|it| has_data(it)).map(|it| (it.spec.id, Some(*it)));
     let mut draining = Vec::from_iter(members.map(|it| (it.id, it.view)).chain(strays));
-    draining.sort_by_key(|(_, view)| view.is_none_or(|it| it.standing == Standing::Active));
+    let is_marked = |id: &MemberId| world.snapshot.stage(*id).is_some();
+    draining.sort_by_key(|(id, view)| {
+        (
+            view.is_none_or(|it| it.replicas == 0),
+            view.is_none_or(|it| it.standing == Standing::Active),
+            is_marked(id),
+        )
+    });
     draining
 }
 
@@ -91,6 +99,7 @@ impl CopyLimits {
             has_planned_drains = true;
             if !all.add(&limits, world.now)
                 && Guard::WindowsTakeTurns.holds()
+                && view.is_some_and(|it| it.replicas > 0)
                 && world.snapshot.stage(id).is_some_and(|it| it < Stage::Drained)
             {
                 all.deferred.insert(id);

@@ -66,6 +66,24 @@ fn no_rollout_and_no_cancel_of_one_shortens_anothers_hold() {
 }
 
 #[test]
+fn flags_for_several_clusters_or_a_rollout_leave_the_hold_of_one_that_they_do_not_change() {
+    let (mut model, leavers) = held();
+    let both = |keys: &str| Command::Apply {
+        manifests: vec![Manifest::new("a", spec(keys)), Manifest::new(NAME, spec(keys))],
+        if_generation: None,
+    };
+    let to_six = Action::Scale(Resize { members: Some(6), ..Resize::default() });
+    for request in [both(SIX), Command::Each { clusters: Selection::All, action: to_six }] {
+        model.ask(limited(request, "hold: 5s"));
+        assert_kept(&mut model, &leavers);
+    }
+    model.ask(rollout(both(&format!("{SIX}, volumeSize: 900GiB"))));
+    model.run_for(1);
+    model.ask(limited(each("rollout-1", Action::Scale(Resize::default())), "hold: 0s"));
+    assert_kept(&mut model, &leavers);
+}
+
+#[test]
 fn a_hold_that_came_from_a_rollouts_spec_outlasts_that_rollouts_cancel() {
     let mut model = cluster(NINE);
     model.operator_runs = false;

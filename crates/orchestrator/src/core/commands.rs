@@ -131,6 +131,7 @@ impl Transaction<'_> {
             Command::Token(command) => self.obey_token(command, dry_run, by)?,
             Command::Each { clusters, action } => self.for_each(&clusters, &action, asker)?,
             Command::Apply { manifests, if_generation } => {
+                let asker = asker.of_clusters(manifests.len());
                 let applied =
                     manifests.into_iter().map(|manifest| self.apply(manifest, if_generation, asker));
                 judged(applied.collect::<Result<_>>()?)

@@ -116,7 +116,14 @@ impl Transaction<'_> {
             self.put_rollout(rollout);
         }
         for name in select(self.objects(), clusters)? {
-            messages.push(self.limit(&name, asker)?);
+            // Whatever runs on a cluster before its turn is somebody else's change.
+            let is_waiting =
+                self.objects().step_of(&name).is_some_and(|(_, it)| it.stage == StepStage::Waiting);
+            let is_only_in_the_rollout =
+                matches!(clusters, Selection::Named(given) if !given.contains(&name));
+            if !(is_waiting && is_only_in_the_rollout) {
+                messages.push(self.limit(&name, asker)?);
+            }
         }
         Ok(Outcome { messages, ..Outcome::default() })
     }

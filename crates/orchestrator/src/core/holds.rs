@@ -10,7 +10,7 @@ use ebb_api::words::list;
 use ebb_api::{Batch, Cluster, Error, HoldCount, Objects, Period, Result, Stage, Write, member_name};
 use ebb_protocol::{ClusterId, MemberId, Time, guard::Guard};
 
-use super::{Observations, Transaction};
+use super::{Observations, Transaction, specs::Asker};
 
 /// A restart loses the time since the count was last stored, but each store goes to every keeper and label.
 const STORES_IN_A_HOLD: u32 = 50;
@@ -39,6 +39,14 @@ fn verified_in(batch: &Batch) -> BTreeSet<MemberId> {
 /// A dead leaver isn't held, and only the coordinators can say that one is dead.
 pub(super) fn needs_an_observation(objects: &Objects, batch: &Batch) -> bool {
     objects.clusters.get(&batch.cluster).is_some_and(may_hold) && !verified_in(batch).is_empty()
+}
+
+impl Asker<'_> {
+    /// Flags that come with a change of several clusters loosen nothing, even in one that it leaves as it is.
+    pub(super) fn of_clusters(self, count: usize) -> Self {
+        let is_shared = count > 1 && !self.terms.limits.is_empty();
+        Asker { intent: self.intent.or(is_shared.then_some(ebb_plan::Intent::Other)), ..self }
+    }
 }
 
 impl Transaction<'_> {

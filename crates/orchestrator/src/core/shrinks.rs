@@ -22,7 +22,7 @@ impl Transaction<'_> {
         asker: Asker,
     ) -> Result<Outcome> {
         let (steps, mut outcome) = self.plan_scale(clusters, resize, u32::MAX, asker)?;
-        outcome.clusters = self.roll_through(&steps, u32::MAX, asker)?;
+        outcome.clusters = self.roll_through(&steps, u32::MAX, asker.of_clusters(steps.len()))?;
         Ok(Outcome { freed_hosts: self.freed_hosts(&outcome.clusters), ..outcome })
     }
 
