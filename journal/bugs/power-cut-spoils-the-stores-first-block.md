@@ -14,4 +14,6 @@ redb keeps its name and both commit slots in that block, and writes it in place.
 A start puts the newer sound spare in place only if the store's own header lacks its name. Either spare is right, since the commit that was cut was never acknowledged, and redb checks the pages that a header names.
 The cost is one more block and one more sync for each commit, which run beside the first. It wasn't timed. 0.6.0 ignores the file, and the next start of this release writes it afresh.
 
+The first version took the name from the spare, and saved any header that it found. A test of the fix had it save a spoilt one, and write that over a sound store that was put back (`spoilt_spare_header_ruins_a_sound_store`). It now knows redb's name.
+
 Tests: `power_cut_spoils_the_stores_first_block`, and `a_power_cut_that_spoils_the_blocks_being_written_costs_at_most_that_commit`.

@@ -15,8 +15,8 @@ const SPARE: BlockFormat = BlockFormat { tag: *b"EBH1", seed: 0 };
 const BLOCK_BYTES: usize = 4096;
 /// redb's header fits in this, and the rest of its first block is zeros.
 const HEADER_BYTES: usize = 512;
-/// Every header begins with the same name of the file's kind.
-const MAGIC_BYTES: usize = 8;
+/// Every sound header begins with this.
+const MAGIC: &[u8] = b"redb\x1a\n\xa9\r\n";
 
 #[derive(Debug)]
 pub struct SpareHeaders {
@@ -42,8 +42,7 @@ impl SpareHeaders {
             .filter_map(|it| postcard::from_bytes::<(u64, Vec<u8>)>(SPARE.body(it)?).ok());
         let (number, header) = saved.max().unwrap_or_default();
         let store = File::options().read(true).write(true).open(store_path)?;
-        let is_spoilt = |found: &Vec<u8>| !found.starts_with(&header[..MAGIC_BYTES.min(header.len())]);
-        if read_header(&store)?.as_ref().is_some_and(is_spoilt) {
+        if header.starts_with(MAGIC) && read_header(&store)?.is_some_and(|found| !found.starts_with(MAGIC)) {
             tracing::warn!("the first block of {} is spoilt, so its spare is used", store_path.display());
             store.write_all_at(&padded(header.clone()), 0)?;
             store.sync_data()?;
@@ -51,9 +50,12 @@ impl SpareHeaders {
         Ok(Self { store, spares, number, header })
     }
 
-    /// Durably saves the header that the store has now, if it has changed.
+    /// Durably saves the header that the store has now, if it is sound and has changed.
     pub fn save(&mut self) -> io::Result<()> {
-        let Some(header) = read_header(&self.store)?.filter(|it| *it != self.header) else { return Ok(()) };
+        let Some(header) = read_header(&self.store)?.filter(|it| it.starts_with(MAGIC) && *it != self.header)
+        else {
+            return Ok(());
+        };
         let number = self.number + 1;
         self.spares
             .write_all_at(&padded(SPARE.encode(&(number, &header))), number % 2 * BLOCK_BYTES as u64)?;
@@ -84,6 +86,19 @@ mod tests {
     fn spoil(path: &Path, block: u64) {
         let file = File::options().write(true).open(path).unwrap();
         file.write_all_at(&[0x5a; BLOCK_BYTES], block * BLOCK_BYTES as u64).unwrap();
+    }
+
+    #[test]
+    fn a_spoilt_header_never_becomes_the_spare() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("store.redb");
+        drop(Store::open(&path).unwrap());
+        let sound = std::fs::read(&path).unwrap();
+        std::fs::remove_file(path_beside(&path)).unwrap();
+        spoil(&path, 0);
+        assert!(Store::open(&path).is_err());
+        std::fs::write(&path, sound).unwrap();
+        Store::open(&path).unwrap();
     }
 
     #[test]
