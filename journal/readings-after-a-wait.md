@@ -27,12 +27,14 @@ Replicas are [read back beside the drain](reading-back.md), and a reading counts
 A removal is *on course* while leavers' shards are being copied, or while its proof is asked for and all its shards are whole and up. The comparison of twins counts as reading. When progress resumes after a gap, the leader renews the exclusion.
 A new leader doesn't know how long a drained leaver has waited, so it renews all of those. It leaves the others alone, or each deletion of pods would read everything twice.
 
-The earlier entry rejected this as "a timer", since "a slow proof would renew for ever". Two things answer that. The clock runs only between requests, and not during the reading. And the gap that is allowed is twice the last one, from 5 s up to a minute, so an operator that is always slow costs one more reading.
+The earlier entry rejected this as "a timer", since "a slow proof would renew for ever". Two things answer that. The clock runs only between requests, and not during the reading. And the gap that is allowed is twice the shorter of the last two, from 5 s up to a minute, so an operator that is always slow costs two more readings.
+Our first rule went by the last gap alone. A test of the fix then lost data when the operator was cut off for 20 s just after a hold of 35 s (`second_wait_ends_on_an_earlier_reading`).
 A leaver that isn't drained yet is allowed a minute, since copies rest for clients' latency and while pods restart.
 
 The operator's notes stay, because they are exact: a hold of one second is renewed too, and so is one under a leader that still runs 0.6.0. They now come from the same list that keeps the leavers. A pause also notes leavers that aren't drained.
 
-A renewal is not committed. The leader names it by the map's next version, raises the version, and tells members only then. So it needs no new command, and works before a finalize.
+The leader names a renewal by the map's next version, raises the version, and tells members only then. So it needs no new command, and works before a finalize.
+At first none was committed, and the same test showed that one restart of the leader forgot a closed window in mid-drain (`new_leader_forgets_a_closed_window`). So a drain that stands still for a minute is now committed as a renewal, and a new leader distrusts every leaver of a paused drain.
 
 ### Room
 

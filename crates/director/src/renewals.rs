@@ -4,14 +4,16 @@
 //! is *on course* while leavers' shards are being copied, or its proof is being asked for and every shard can give one.
 //! Any other wait *renews* the exclusion, so that no earlier reading counts. The leader needn't know what the wait was for.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ebb_protocol::admin::Standing;
+use ebb_protocol::admin::{Change, Standing};
+use ebb_protocol::format::Feature;
 use ebb_protocol::read_back::Exclusion;
 use ebb_protocol::{MemberId, Time};
 
 use crate::ClusterMap;
+use crate::command::Step;
 use crate::facts::View;
 use crate::proposer::Proposer;
 
@@ -28,10 +30,12 @@ pub(crate) struct Renewals {
 }
 
 struct Course {
-    /// `None` if the leaver was drained under another leader, who alone knew how long it had waited.
+    /// `None` if the leaver was drained or paused under another leader, who alone knew how long it had waited.
     last_on_course: Option<Time>,
-    /// The time between the last two signs of progress. A removal must end under an operator that is always this slow.
-    last_gap: Duration,
+    /// The latest times between two signs of progress. A removal must end under an operator that is always this slow.
+    last_gaps: [Duration; 2],
+    /// The present wait has been committed as a renewal, which the next leader will know of too.
+    is_wait_committed: bool,
     was_drained: bool,
     renewed: Exclusion,
 }
@@ -66,11 +70,21 @@ impl Renewals {
             && !map.policy.paused
             && leavers.iter().any(|leaver| map.check_drained(*leaver).is_err());
         let stretch = if leavers.is_empty() { Duration::ZERO } else { crate::proof::stretch(view) };
+        let mut stalled = BTreeSet::new();
         for leaver in leavers {
-            self.course(view, leaver);
             if is_copying {
                 self.note_progress(view, leaver, stretch);
             }
+            // The next leader renews a drained leaver in any case.
+            let course = self.course(view, leaver);
+            let has_waited =
+                course.last_on_course.is_none_or(|last| view.now > last + LONGEST_REST + stretch);
+            if has_waited && !course.was_drained && !std::mem::replace(&mut course.is_wait_committed, true) {
+                stalled.insert(leaver);
+            }
+        }
+        if !stalled.is_empty() && view.settings.features.has(Feature::RenewedExclusions) {
+            proposer.push(Step::Change { fence: map.fence, change: Change::RenewExclusions(stalled) });
         }
         if !self.are_named(map) {
             proposer.raise_version();
@@ -82,10 +96,13 @@ impl Renewals {
         let course = self.course(view, leaver);
         let gap = course.last_on_course.map(|last| view.now.saturating_sub(last));
         let allowed = match course.was_drained {
-            true => (2 * course.last_gap).clamp(LONGEST_GAP, LONGEST_REST) + stretch,
+            true => {
+                (2 * course.last_gaps[0].min(course.last_gaps[1])).clamp(LONGEST_GAP, LONGEST_REST) + stretch
+            }
             false => LONGEST_REST + stretch,
         };
-        (course.last_on_course, course.last_gap) = (Some(view.now), gap.unwrap_or_default());
+        (course.last_on_course, course.is_wait_committed) = (Some(view.now), false);
+        course.last_gaps = [course.last_gaps[1], gap.unwrap_or_default()];
         course.was_drained = view.map.check_drained(leaver).is_ok();
         if gap.is_none_or(|gap| gap > allowed) {
             tracing::info!(%leaver, waited = ?gap, "a leaver's shards are read back again");
@@ -98,8 +115,9 @@ impl Renewals {
         let is_drained = map.check_drained(leaver).is_ok();
         let is_inherited = map.standing(leaver).is_none() || map.exclusion_of(leaver) <= self.inherited;
         let course = self.courses.entry(leaver).or_insert(Course {
-            last_on_course: (!(is_drained && is_inherited)).then_some(now),
-            last_gap: Duration::ZERO,
+            last_on_course: (!is_inherited || !is_drained && !map.policy.paused).then_some(now),
+            last_gaps: [Duration::ZERO; 2],
+            is_wait_committed: false,
             was_drained: is_drained,
             renewed: Exclusion::default(),
         });

@@ -124,13 +124,55 @@ fn a_new_leader_trusts_no_reading_for_a_leaver_that_was_drained_before_its_time(
 }
 
 #[test]
-fn an_operator_that_is_always_slow_needs_one_more_reading_and_not_one_for_each_request() {
+fn an_operator_that_is_always_slow_needs_two_more_readings_and_not_one_for_each_request() {
     assert!(stays_damaged_after(|cluster, leavers| {
         let member = cluster.in_zone('c')[0];
         keep_asking(cluster, leavers, seconds(8), 4);
         (0..16).for_each(|shard| cluster.store(member).damage(ShardId(shard)));
         keep_asking(cluster, leavers, seconds(8), 4);
     }));
+}
+
+#[test]
+fn one_long_wait_excuses_no_second_one() {
+    assert!(!stays_damaged_after(|cluster, leavers| {
+        let member = cluster.in_zone('c')[0];
+        cluster.run_for(seconds(30));
+        passes(cluster, leavers, |_| {});
+        cluster.run_for(seconds(3));
+        (0..8).for_each(|shard| cluster.store(member).damage(ShardId(shard)));
+        cluster.run_for(seconds(15));
+    }));
+}
+
+#[test]
+fn a_drain_that_stood_still_is_read_again_though_its_leader_changes_before_it_goes_on() {
+    // A pause is known to the next leader. A receiver that is down is not.
+    for is_paused in [true, false] {
+        let mut cluster = Cluster::new(&[2, 1, 1], 16, 1024 * MIB);
+        let (leavers, member) = (cluster.pick(&[1]), cluster.in_zone('c')[0]);
+        let shard = held_by(&cluster, *leavers.first().unwrap())[0];
+        cluster.exclude(&leavers);
+        cluster.run_for(seconds(1));
+        let receiver = cluster.in_zone('a').into_iter().find(|it| !leavers.contains(it)).unwrap();
+        match is_paused {
+            true => cluster.set_policy(Policy { paused: true, ..Policy::default() }),
+            false => cluster.kill(receiver),
+        }
+        cluster.run_for(seconds(10));
+        cluster.store(member).damage(shard);
+        cluster.run_for(seconds(if is_paused { 5 } else { 100 }));
+        cluster.change_leader();
+        cluster.run_for(seconds(5));
+        match is_paused {
+            true => cluster.set_policy(Policy::default()),
+            false => cluster.start(receiver),
+        }
+        cluster.settle();
+        assert!(passes(&mut cluster, &leavers, |_| {}));
+        cluster.store(member).scrub();
+        assert!(!cluster.store(member).has_holes(shard), "paused: {is_paused}");
+    }
 }
 
 #[test]
