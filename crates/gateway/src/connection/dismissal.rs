@@ -25,6 +25,8 @@ pub struct Dismissal {
     /// For the rest of a pipeline. It must be of a kind on which no library resends.
     pub refusal: &'static str,
     pub farewell: Option<&'static str>,
+    /// Its client is free to return to this gateway, and would resend the calls that [cross the close](super::freezes).
+    pub may_return: bool,
 }
 
 impl<S: Socket> Connection<S> {
@@ -39,7 +41,9 @@ impl<S: Socket> Connection<S> {
             self.refuse_and_dismiss(dismissal, now);
         } else {
             self.dismissal = Some((dismissal, now));
-            self.end_dismissed();
+            if !self.begin_parting(now) {
+                self.end_dismissed();
+            }
         }
     }
 

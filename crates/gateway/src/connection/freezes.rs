@@ -5,7 +5,7 @@
 //! library send those requests again, so its next pipeline is refused first, whenever that comes.
 //!
 //! A stream of unawaited calls has no end, so some of its calls *cross* the close. Their library resends them behind later ones.
-//! So the gateway ends only its own stream, reads those calls, and refuses their resends.
+//! So the gateway ends only its own stream, reads those calls, and refuses their resends. `CLIENT KILL` does the same.
 
 use std::time::Duration;
 
@@ -27,10 +27,11 @@ const TO_SEE_ENDS: Duration = Duration::from_millis(500);
 const FROZEN: Dismissal = Dismissal {
     refusal: "UNCERTAIN not run, though later requests may have: the gateway stood still",
     farewell: None,
+    may_return: true,
 };
 
 const CROSSED: &[u8] =
-    b"-UNCERTAIN not run, though later requests may have: an equal write was left unanswered when the gateway stood still\r\n";
+    b"-UNCERTAIN not run, though later requests may have: an equal write was left unanswered when its connection was closed\r\n";
 /// A client that keeps its end open for longer than this after the gateway's is closed outright.
 const TO_CLOSE: Duration = Duration::from_secs(5);
 /// A library resends its crossing calls on a connection that is younger than this.
@@ -88,8 +89,9 @@ impl<S: Socket> Connection<S> {
 
     /// Due when its dismissal's refusals are over. Returns whether it is read on for crossing calls.
     pub(super) fn begin_parting(&mut self, now: Time) -> bool {
-        let is_frozen = self.dismissal().is_some_and(|it| it.refusal == FROZEN.refusal);
-        if is_frozen && self.is_its_clients_only() && self.parting.is_none() {
+        let may_return = self.dismissal().is_some_and(|it| it.may_return);
+        // A watcher's close in answer would say that it had let its watches go.
+        if may_return && self.is_its_clients_only() && !self.has_watches() && self.parting.is_none() {
             self.parting = Some(Parting { since: now, has_ended_its_stream: false });
             self.session.end_refusal();
             self.replies.release_refusal();

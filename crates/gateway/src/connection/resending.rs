@@ -291,7 +291,7 @@ impl<S> Connection<S> {
         S: Socket,
     {
         self.is_in_a_pipeline = true;
-        self.dismiss(Dismissal { refusal: CUT_OFF, farewell: None }, now);
+        self.dismiss(Dismissal { refusal: CUT_OFF, farewell: None, may_return: false }, now);
         Gate::Refuse
     }
 

@@ -331,13 +331,18 @@ fn a_stream_is_let_go_soon_after_a_freeze() {
 }
 
 #[test]
-fn a_call_that_crosses_the_close_after_a_freeze_does_not_run_behind_later_ones() {
-    for library in ["ioredis", "node-redis", "redis-rs"] {
+fn a_call_that_crosses_a_close_does_not_run_behind_later_ones() {
+    let libraries = ["ioredis", "node-redis", "redis-rs"];
+    for (library, is_killed) in libraries.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let (mut pair, crossing) = (Pair::new(), &["INCRBY", "key", "2"][..]);
         let mut old = pair.open(OLD, library);
-        pair.frozen = Some(OLD);
-        pair.wait(5000);
-        pair.frozen = None;
+        if is_killed {
+            pair.gateways[OLD].kill_clients(pair.now);
+        } else {
+            pair.frozen = Some(OLD);
+            pair.wait(5000);
+            pair.frozen = None;
+        }
         while !old.socket.has_ended() {
             old.send(&[(WRITE, None)], pair.now);
             pair.wait(20);
@@ -350,6 +355,16 @@ fn a_call_that_crosses_the_close_after_a_freeze_does_not_run_behind_later_ones()
         assert!(is_not_run(&pair.last_reply(&mut new, &[crossing])), "{library}");
         assert!(pair.last_reply(&mut new, &[crossing]).starts_with(':'));
     }
+}
+
+#[test]
+fn a_killed_watcher_is_cut_before_its_own_close_can_pass_for_an_orderly_one() {
+    let mut pair = Pair::new();
+    let mut line = pair.open(OLD, "ioredis");
+    assert_eq!(pair.last_reply(&mut line, &[WATCH]), "+OK\r\n");
+    pair.gateways[OLD].kill_clients(pair.now);
+    pair.wait(10);
+    assert!(!pair.gateways[OLD].has_clients());
 }
 
 #[test]

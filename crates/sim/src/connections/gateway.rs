@@ -113,6 +113,22 @@ impl Gateway {
         self.clients.push((source, connection, forwarded));
     }
 
+    #[cfg(test)]
+    pub fn has_clients(&self) -> bool {
+        !self.clients.is_empty()
+    }
+
+    /// As `CLIENT KILL` does.
+    #[cfg(test)]
+    pub fn kill_clients(&mut self, now: Time) {
+        let killed = ebb_gateway::connection::Dismissal {
+            refusal: "UNCERTAIN not run",
+            farewell: None,
+            may_return: true,
+        };
+        self.clients.iter_mut().for_each(|(_, connection, _)| connection.dismiss(killed, now));
+    }
+
     /// Its connections go on as a new process would have them.
     #[cfg(test)]
     pub fn upgrade(&mut self, now: Time) {

@@ -8,14 +8,23 @@ use crate::hand_over::GIVE_UP_AFTER;
 use crate::server::ServiceId;
 use crate::server::client::Client;
 
-pub const REVOKED: Dismissal =
-    Dismissal { refusal: "UNCERTAIN not run: this connection's password has been revoked", farewell: None };
-pub const LACKS_TLS: Dismissal =
-    Dismissal { refusal: "UNCERTAIN not run: this cluster now requires TLS", farewell: Some(NEEDS_TLS) };
-pub const KILLED: Dismissal =
-    Dismissal { refusal: "UNCERTAIN not run: this connection has been killed", farewell: None };
+pub const REVOKED: Dismissal = Dismissal {
+    refusal: "UNCERTAIN not run: this connection's password has been revoked",
+    farewell: None,
+    may_return: false,
+};
+pub const LACKS_TLS: Dismissal = Dismissal {
+    refusal: "UNCERTAIN not run: this cluster now requires TLS",
+    farewell: Some(NEEDS_TLS),
+    may_return: false,
+};
+pub const KILLED: Dismissal = Dismissal {
+    refusal: "UNCERTAIN not run: this connection has been killed",
+    farewell: None,
+    may_return: true,
+};
 const STOPPING: Dismissal =
-    Dismissal { refusal: "UNCERTAIN not run: the gateway is stopping", farewell: None };
+    Dismissal { refusal: "UNCERTAIN not run: the gateway is stopping", farewell: None, may_return: false };
 
 impl EventLoop {
     pub(super) fn dismiss_clients(&mut self, is_chosen: impl Fn(&Client) -> bool, dismissal: Dismissal) {
