@@ -34,7 +34,8 @@ All figures are from a debug build, on tmpfs, with a load average of 50 to 170 o
 
 - **That a paced write would simply wait.** Its gateway took the wait for a queue, narrowed its window, and refused 8 of 538 pops as an overload. A wait for room is now reported like a slow disk, and all 620 ran in 17 s.
 - **That room would be shared fairly.** Small writes took it as it came, and some writes waited for a whole load of 30 s. Now every write waits for as much room as the neediest, and a waiting write keeps the value that it has read.
-  With 48 clients that rewrite values of 1 and 8 MB on full disks, the slowest of about 900 writes still took 17 to 19 s.
+  Room also goes to the oldest write first, which showed no gain by itself. With 48 clients that rewrite values of 1 and 8 MB on full disks, the slowest of about 800 writes still took 17 to 19 s.
+  With 128 clients on half-full disks, 9 to 22% were refused as an overload, and up to 10 timed out after 30 s. We didn't find why the tail is so long.
 - **That counting a `COPY`'s bytes would be enough.** Members still reached 440 MiB, since a second entry of 20 MB started while the first was under 24 MiB. Holding it back gave 213.
 - **That mirrors would get a full disk going.** Of the disks that 0.6.0 filled, most had no mirror left. They had 65 to 180 MiB of log, nearly all of it unflushed.
   What helps is the 256 KiB set aside behind each ended segment and manifest file, and a torn frame: about 8 to 11 MiB.
@@ -45,5 +46,7 @@ All figures are from a debug build, on tmpfs, with a load average of 50 to 170 o
 
 A compaction needs room for its shard's live data. If a disk that 0.6.0 filled has none that fits, the member still logs epochs and deletions, and gets out once a shard has shrunk enough.
 Until then, a shard with large entries that this member lacks takes no writes. Rewriting one run without its hidden rows would need less room, but its table could have no label, and a shard of one run would gain nothing.
+
+Writes stop while a slow compaction makes room, and aren't spread over its length. In one run of `merges_outrun_the_proof` the removal ended in 61 s and no write got `OOM`, but one stall took 12.7 s, where 0.6.0 has had 10.
 
 A follower can't tell its primaries that it is short. If its shard can never be compacted, they go on until it has 3 MiB left, and that shard then stalls.
