@@ -23,19 +23,23 @@ with Lab() as lab:
     told = lab.until(lambda: re.search(r"until (20\S+Z)", lab.complaints()), 40, 0.5)[1]
     end = datetime.datetime.fromisoformat(told).timestamp()
 
-    def runs_only(program):
+    def is_held_on(program):
         version = subprocess.check_output([program, "--version"], text=True).split()[1]
-        # The orchestrator restarts on the way.
-        pods = lab.ebb("get", "pods", "-o", "json", check=False)
-        return pods.returncode == 0 and all(it.get("version", "").startswith(version) for it in json.loads(pods.stdout))
+        try:
+            pods, complaints = lab.get("pods").values(), lab.complaints()
+        except RuntimeError:  # The orchestrator restarts on the way.
+            return False
+        is_done = "upgrade" not in complaints if program == OLD else "is not finalized" in complaints
+        is_done &= all(pod.get("version", "").startswith(version) for pod in pods)
+        return is_done and "`ebb cancel db` keeps them" in complaints
 
     steps = [(NEW, ["--to", NEW]), (OLD, ["--rollback"]), (NEW, ["--to", NEW])]
     for program, flags in [] if "--control" in sys.argv else steps:
         lab.ebb("upgrade", *flags)
-        assert lab.until(lambda program=program: runs_only(program), 60, 0.5), f"ebb upgrade {flags} didn't end"
-        assert lab.until(lambda: "`ebb cancel db` keeps them" in lab.complaints(), 20, 0.5), "the hold is over"
+        is_held = lambda program=program: is_held_on(program)
+        assert lab.until(is_held, 60, 0.5), f"no hold is shown after ebb upgrade {flags}"
         time.sleep(5)
-        lab.say(f"{end - time.time():.0f} s before the end: {lab.complaints()}")
+        assert lab.until(is_held, 20, 0.5), "the hold is over"
         lab.expect(all(map(os.path.exists, folders)), f"the leavers are kept after `ebb upgrade {flags[0]}`")
     assert lab.until(lambda: not all(map(os.path.exists, folders)), HOLD + 60), "the hold never ended"
     late = time.time() - end
