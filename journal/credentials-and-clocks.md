@@ -26,12 +26,17 @@ keeper may share its machine. A report that was held up looks like a clock that 
 After a start, nothing is ended and no countdown begins until the keepers have been read. Ports are told that the time is unknown meanwhile. One that knew the time counts on, and one that has just booted refuses
 whatever has an end. Showing them the orchestrator's own time would have let the endpoint, which boots with it, begin a wrong countdown.
 
+The first version let the keepers overrule the orchestrator at any time. A test of the fix then ended every token with a lifetime, by setting two hosts of three ahead for 4 s. Once the keepers have confirmed a time, running time is therefore a third voice, and the middle of the three counts.
+A suspension moves both of the others, and so still counts.
+
 ## What it costs
 
 A report is about 40 bytes longer. Polls last 0.5 s in place of 10 s until a second after the keepers were heard. Three fields of JSON are new, and 0.6.0 goes on as before without them.
 
 ## What is left
 
+- At a start, a control machine that is also a keeper has two voices. If its clock is ahead and the third keeper is late, its time counts (`one_clock_and_a_late_keeper_end_credentials`). Refusing in a tie would let one wrong keeper stop every token.
+- At a start, most keepers' clocks overrule a right orchestrator's.
 - An installation on one machine has one clock. Only its countdowns protect it.
 - With most keepers away after a restart, a lone controller lets tokens read by its own clock.
 - An end that 0.6.0 stored under a wrong clock moves by that error, once.

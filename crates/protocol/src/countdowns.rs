@@ -1,6 +1,7 @@
 //! When tokens and old passwords end. One machine's clock never ends or lengthens such a credential:
 //!
 //! - An end is stored as a time of day. That is the orchestrator's, unless a [`Majority`] of the keepers' clocks overrules it.
+//!   Once they have been heard, running time is a third voice, so that neither side's jump counts without the other's.
 //! - Whoever enforces an end turns it into one of its [`Countdowns`], which goes by running time from then on.
 //! - After a start, no countdown begins until the keepers have been heard. A port refuses whatever has an end meanwhile.
 
@@ -57,6 +58,12 @@ impl Majority {
     pub fn overrule(self, own: Duration, now: Time) -> Option<Duration> {
         let (earlier, later) = self.0?;
         Some(own.clamp(earlier + now, later + now)).filter(|time| time.abs_diff(own) > AGREEMENT)
+    }
+
+    /// Adds running time to the keepers' voices. `origin` is what the agreed time was when the monotonic clock read zero.
+    pub fn with_running_time(self, origin: Option<Duration>) -> Self {
+        let widened = self.0.zip(origin).map(|((earlier, later), it)| (earlier.min(it), later.max(it)));
+        Self(widened.or(self.0))
     }
 
     pub fn confirms(self, own: Duration, now: Time) -> bool {
@@ -227,6 +234,18 @@ fn only_most_keepers_together_overrule_the_orchestrators_clock() {
     assert_eq!([0, 5000].map(|own| time(own, &[1000, 1000])), [1000, 1000]);
     assert_eq!(time(5000, &[5000, 1000, 1000]), 1000);
     assert_eq!([&[][..], &[0], &[9000], &[0, 1000], &[1000, 9000, 1001]].map(|it| time(1000, it)), [1000; 5]);
+}
+
+#[test]
+fn neither_the_keepers_nor_the_orchestrator_alone_move_a_time_that_was_agreed() {
+    let seconds = Duration::from_secs;
+    let time = |own, keepers| {
+        let majority =
+            Majority(Some((seconds(keepers), seconds(keepers)))).with_running_time(Some(seconds(1000)));
+        majority.overrule(seconds(own), Time::ZERO).map_or(own, |it| it.as_secs())
+    };
+    assert_eq!([time(1000, 9000), time(1000, 0), time(9000, 1000), time(0, 9000)], [1000; 4]);
+    assert_eq!([time(9000, 9000), time(0, 0)], [9000, 0]);
 }
 
 #[test]

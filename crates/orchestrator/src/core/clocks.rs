@@ -13,6 +13,8 @@ use super::{Core, Now, Transaction};
 pub(super) struct Clocks {
     witnesses: Witnesses,
     majority: Majority,
+    /// The origin of the time on which the keepers last agreed, and were heeded.
+    agreed: Option<Duration>,
     /// The keepers have been read since the start, and their clocks too.
     is_settled: bool,
 }
@@ -44,7 +46,12 @@ impl Transaction<'_> {
         let Core { objects, clocks, saved, .. } = &mut *self.core;
         let keepers = objects.keepers().into_iter().flat_map(|it| it.hosts()).map(|(name, _)| name);
         let keepers = BTreeSet::from_iter(keepers);
-        clocks.majority = clocks.witnesses.majority(&keepers);
+        let of_keepers = clocks.witnesses.majority(&keepers);
+        clocks.majority = of_keepers.with_running_time(clocks.agreed);
+        let time = since_1970(credential_time(clocks.majority, self.now));
+        if clocks.is_settled && of_keepers.confirms(time, self.now.monotonic) {
+            clocks.agreed = Some(time.saturating_sub(self.now.monotonic));
+        }
         let is_awaited = |name: &&&str| {
             objects.hosts.get(**name).is_some_and(|it| it.ready) && !saved.contains_key(**name)
         };
