@@ -55,3 +55,5 @@ another's, and one of the two was then drained in the other's window. Such a lea
 After a lost store, leavers that were drained long ago are marked again, and their window once let a late host's member drain. So leavers without data now count last.
 
 A model's independent test of the first version found five more cases on real processes. [They are fixed](bugs/limits-of-other-leavers-and-clusters.md).
+
+With those fixes, one of 3,000 fresh seeds failed, by a fault of the check. It had expected the spec's hold, although a rollout's `--hold 0s` stood in for that, and the reply had promised none.

@@ -186,7 +186,9 @@ impl Story {
             refusal => return info!("{refusal:?}"),
         };
         self.replaced.extend(replaced.iter().filter_map(|name| Some(split_member_name(name)?.1)));
-        let had_flags = self.has_had_flags && before.requests.origin.is_some();
+        // A rollout's flags reach the cluster only in its turn.
+        let awaits_a_turn = self.model.core.objects().step_of(NAME).is_some();
+        let had_flags = self.has_had_flags && (before.requests.origin.is_some() || awaits_a_turn);
         self.has_had_flags = had_flags || !flags.is_empty();
         let after = self.model.snapshot().cluster;
         if kind == Kind::OnlyLimits {
