@@ -29,6 +29,8 @@ whatever has an end. Showing them the orchestrator's own time would have let the
 The first version let the keepers overrule the orchestrator at any time. A test of the fix then ended every token with a lifetime, by setting two hosts of three ahead for 4 s. Once the keepers have confirmed a time, running time is therefore a third voice, and the middle of the three counts.
 A suspension moves both of the others, and so still counts.
 
+The same test booted an installation without half of its keepers, which were another cluster's hosts. The time stayed unknown, so a serving cluster refused its local gateways' tokens. Ports are now told the time as soon as most of the hosts that have been heard confirm it. Storing an end still waits for the keepers.
+
 ## What it costs
 
 A report is about 40 bytes longer. Polls last 0.5 s in place of 10 s until a second after the keepers were heard. Three fields of JSON are new, and 0.6.0 goes on as before without them.

@@ -17,6 +17,8 @@ pub(super) struct Clocks {
     agreed: Option<Duration>,
     /// The keepers have been read since the start, and their clocks too.
     is_settled: bool,
+    /// Until then, the clocks of the hosts that have been heard, if they confirm this controller's.
+    confirming: Option<Majority>,
 }
 
 fn since_1970(time: Timestamp) -> Duration {
@@ -30,9 +32,9 @@ pub fn credential_time(majority: Majority, now: Now) -> Timestamp {
 }
 
 impl Core {
-    /// `None` until the keepers have been heard.
+    /// `None` until the keepers have been heard, or other hosts have confirmed the time. A cluster serves without keepers.
     pub fn majority_of_clocks(&self) -> Option<Majority> {
-        self.clocks.is_settled.then_some(self.clocks.majority)
+        self.clocks.is_settled.then_some(self.clocks.majority).or(self.clocks.confirming)
     }
 }
 
@@ -51,6 +53,11 @@ impl Transaction<'_> {
         let time = since_1970(credential_time(clocks.majority, self.now));
         if clocks.is_settled && of_keepers.confirms(time, self.now.monotonic) {
             clocks.agreed = Some(time.saturating_sub(self.now.monotonic));
+        }
+        if !clocks.is_settled {
+            let of_hosts = clocks.witnesses.majority(&objects.hosts.keys().map(String::as_str).collect());
+            clocks.confirming =
+                Some(of_hosts).filter(|it| it.confirms(since_1970(self.now.wall), self.now.monotonic));
         }
         let is_awaited = |name: &&&str| {
             objects.hosts.get(**name).is_some_and(|it| it.ready) && !saved.contains_key(**name)
