@@ -72,6 +72,8 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Planning, through crashes](planning-through-crashes.md)
 - [Load, `ebb plan` and autoscaling](load.md)
 - [Windows, objectives, holds and undo](limits-and-undo.md)
+- [Each leaver's own limits](limits-of-each-leaver.md)
+- [What holds the autoscaler](what-holds-the-autoscaler.md)
 
 ## Replication and consensus
 
@@ -82,6 +84,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Expiry: a clock that can't lose data](expiry.md)
 - [Hashes, sets, sorted sets and lists](collections.md)
 - [Lua scripts](scripts.md)
+- [A request's budget](request-budget.md)
 - [Which time of day a shard goes by](time-of-day.md)
 - [Comparing replicas](comparing-replicas.md)
 - [Each coordinator says why it can't vote](why-there-is-no-leader.md)
@@ -112,6 +115,8 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 ## Storage
 
 - [Storage engine](storage-engine.md)
+- [A floor of free space](floor-of-free-space.md)
+- [A write is charged what it logs](charging-a-write.md)
 - [Tables: parity, compression and a header for each row](table-format.md)
 - [Tables that name their entries](tables-that-name-their-entries.md)
 - [What no peer has gets a file of its own](manifest-files.md)
@@ -157,6 +162,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [`ONCE`: a write that its client names](once.md)
 - [Keeping a pipeline's order](pipeline-order.md)
 - [Resends that a living gateway can notice](missed-replies.md)
+- [Where a pipeline ends](where-a-pipeline-ends.md)
 - [Closing a connection that has written](closing-a-connection.md)
 - [Handing clients over, and sealing a gateway](hand-over.md). *Partly replaced by [Keeping a client's order when it changes its gateway](order-across-gateways.md)*
 - [Keeping a client's order when it changes its gateway](order-across-gateways.md)
@@ -165,6 +171,8 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [A port for ioredis's pilots](a-port-for-pilots.md)
 - [What a move leaves behind: watches, pilots and patched maps](what-a-move-leaves-behind.md)
 - [Notes of watches](notes-of-watches.md)
+- [Vouching for watches](vouching-for-watches.md)
+- [Watches at local gateways](watches-at-local-gateways.md)
 
 ## The orchestrator and the fleet
 
@@ -191,6 +199,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [TLS on the links](tls.md)
 - [An identity for each host](identities.md)
 - [Tokens, users and the audit](tokens-and-users.md)
+- [The clock by which credentials end](credentials-and-clocks.md)
 - [Signed records](signed-records.md)
 - [Credentials that only a person ends](credentials-that-a-person-ends.md)
 
