@@ -6,7 +6,7 @@
 
 **Cause.** Any of the last eight sizes passed for the one last applied. The converse showed too: a cancelled scale to the file's size, or a `kubectl patch` of the size, made Ebb forget what was last applied, and the unchanged file then shrank the cluster.
 
-**Fix.** Only the first of `scaled_away` counts, and it keeps its place. A key follows a cancel only if no scale has ever replaced it. Under `autoscale` an edit of the size counts as a scale.
+**Fix.** Only the first of `scaled_away` counts, and it keeps its place. A key follows a cancel only if no scale has ever replaced it. An edit of the size counts as a scale.
 
 **Cost.** A file with a size that the cluster has had since is refused, as it is without `autoscale`.
 

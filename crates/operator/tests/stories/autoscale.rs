@@ -324,3 +324,38 @@ fn it_says_so_if_a_pause_or_a_persons_size_keeps_a_cluster_too_small() {
         assert_eq!(size(&model) > 6, is_lifted);
     }
 }
+
+#[test]
+fn an_old_file_shrinks_nothing_after_an_edit_of_the_zones_or_a_cancelled_file() {
+    for (keys, is_edited) in [(KEYS, true), (KEYS, false), ("shards: 64", true), ("shards: 64", false)] {
+        let file = |members: u32| apply(&format!("members: {members}, {keys}"));
+        let mut model = Model::cluster(&format!("members: 6, {keys}"));
+        if is_edited {
+            let edit = apply(&format!("members: 6, zones: {{a: 1, b: 1, c: 1, d: 1, e: 2}}, {keys}"));
+            model.ask(with(edit, Terms { is_edit: true, ..Terms::default() }));
+        }
+        model.ask(scale(12));
+        model.converge();
+        if !is_edited {
+            model.ask(file(8));
+            model.ask(cancel());
+        }
+        assert_eq!((model.command(file(6), false).is_ok(), size(&model)), (keys == KEYS, 12));
+        model.ask(file(8));
+        assert_eq!(size(&model), 8);
+    }
+}
+
+#[test]
+fn a_label_does_not_make_a_waiting_rollout_ask_for_its_files_old_size() {
+    let mut model = Model::cluster(&format!("members: 6, {KEYS}"));
+    model.ask(scale(12));
+    model.converge();
+    let pace = RolloutPace { at_once: 1, soak: Period(Duration::ZERO) };
+    model.ask(Command::Rollout { command: apply(&format!("members: 6, {KEYS}, maxP99: 50ms")).into(), pace });
+    let mut labelled = ebb_api::Manifest::new(NAME, model.snapshot().cluster.spec);
+    labelled.metadata.labels.insert("team".into(), "payments".into());
+    model.ask(Command::Apply { manifests: vec![labelled], if_generation: None });
+    model.run_for(2);
+    assert_eq!((size(&model), model.snapshot().cluster.spec.max_p99.is_some()), (12, true));
+}

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use ebb_api::{
     Admission, Asked, Change, Cluster, ClusterSpec, Effect, Error, LAST_APPLIED, Limits, Manifest,
     ManifestMetadata, Metadata, PastChange, Preview, Resize, Result, Revision, Rollback, Secret, Snapshot,
-    Terms, member_name,
+    StepStage, Terms, member_name,
 };
 use ebb_plan::Intent;
 use ebb_protocol::{
@@ -87,12 +87,23 @@ impl Transaction<'_> {
             ebb_plan::check_keeps_scale(&snapshot.cluster, &admission)?;
         }
         let cluster = &mut snapshot.cluster;
-        if asker.terms.is_edit && spec.autoscale.is_some() && spec.members != cluster.spec.members {
-            // The file's size is still the one that was last applied.
-            note_scaled_away(cluster, &spec);
+        let is_resized = (spec.members, &spec.zones) != (cluster.spec.members, &cluster.spec.zones);
+        // New labels leave a rollout's waiting file in place, and that is to be read as it was at its admission.
+        let precedes_a_step =
+            self.objects().step_of(name).is_some_and(|(_, it)| it.stage == StepStage::Waiting)
+                && !asker.is_rollout
+                && spec == cluster.spec
+                && (self.objects().clusters.get(name))
+                    .is_some_and(|it| !relabelling(&it.metadata, &cluster.metadata).is_empty());
+        if asker.terms.is_edit && is_resized {
+            // The edit's size counts as a scale, and its other keys as those of any edit.
+            let ClusterSpec { members, zones, .. } = cluster.spec.clone();
+            let unscaled = ClusterSpec { members, zones, ..spec.clone() };
+            cluster.requests.scaled_away = ebb_plan::scaled_away_after(cluster, &unscaled);
+            add_scaled_away(&mut cluster.requests.scaled_away, unscaled);
         } else if asker.terms.is_edit || is_behind {
             cluster.requests.scaled_away = ebb_plan::scaled_away_after(cluster, &spec);
-        } else {
+        } else if !precedes_a_step {
             cluster.requests.scaled_away.clear();
         }
         let what =
@@ -226,8 +237,11 @@ impl Transaction<'_> {
         let (mut snapshot, observed) = self.view(cluster, asker);
         let admission = ebb_plan::go_back(&snapshot, observed, origin, replace, self.now.wall)?;
         // A cancelled file's values would otherwise pass for ones that a scale has replaced.
-        snapshot.cluster.requests.scaled_away =
-            ebb_plan::scaled_away_after(&snapshot.cluster, &admission.spec);
+        let mut left = ebb_plan::scaled_away_after(&snapshot.cluster, &admission.spec);
+        let requests = &mut snapshot.cluster.requests;
+        requests.scaled_away = std::mem::take(&mut requests.scaled_away_before);
+        left.retain(|it| !requests.scaled_away.contains(it));
+        requests.scaled_away.extend(left);
         Ok(self.accept(snapshot.cluster, admission, PastChange::CANCEL.into(), asker))
     }
 
@@ -342,6 +356,18 @@ impl Transaction<'_> {
     ) {
         let (by, before) = (asker.by, (effect == Effect::Changed).then(|| origin.clone()));
         carry_rollback(cluster);
+        let requests = &mut cluster.requests;
+        if requests.origin.is_none() {
+            requests.scaled_away_before.clear();
+        }
+        // Only a file empties the list, and a file that is cancelled has brought nobody up to date.
+        if requests.scaled_away.is_empty()
+            && requests.scaled_away_before.is_empty()
+            && what != PastChange::CANCEL
+            && let Some(stored) = self.objects().clusters.get(&cluster.metadata.name)
+        {
+            requests.scaled_away_before.clone_from(&stored.requests.scaled_away);
+        }
         cluster.requests.origin.get_or_insert(origin);
         let claimed = cluster.requests.claims.keys().copied();
         cluster.requests.called_back = claimed.filter(|id| cluster.state.displaced.contains(id)).collect();
@@ -407,9 +433,14 @@ fn note_sized(cluster: &mut Cluster, asker: Asker, now: jiff::Timestamp) {
 
 /// The spec is about to be replaced by a request that no file knows of.
 pub(super) fn note_scaled_away(cluster: &mut Cluster, new: &ClusterSpec) {
-    let replaced = &mut cluster.requests.scaled_away;
-    if *new != cluster.spec && !replaced.contains(&cluster.spec) {
-        replaced.push(cluster.spec.clone());
+    if *new != cluster.spec {
+        add_scaled_away(&mut cluster.requests.scaled_away, cluster.spec.clone());
+    }
+}
+
+fn add_scaled_away(replaced: &mut Vec<ClusterSpec>, old: ClusterSpec) {
+    if !replaced.contains(&old) {
+        replaced.push(old);
         // The first is the one that was applied.
         replaced.drain(1..replaced.len().saturating_sub(SCALED_SPECS_KEPT) + 1);
     }
