@@ -7,6 +7,7 @@
 //!
 //! A shard that takes new data has the floor at which the coordinators would refuse it. So logs and garbage slow writes down,
 //! and only data makes a disk full. A full shard has a lower floor, and the gap is for the writes that add nothing.
+//! Light writes need only the lower floor too, since a wait would last for a whole compaction.
 //!
 //! Once nothing is left to free, waiting gains nothing, and a few values at a time pass the floor.
 
@@ -26,6 +27,10 @@ const TIMES_WRITTEN: u64 = 3;
 const SHORTAGE_LASTS: Duration = Duration::from_secs(1);
 /// Files are removed without a report.
 const LOOK_GAP: Duration = Duration::from_millis(10);
+/// Writes are light while the store logs no more than this in a second, in 128ths of the reserve.
+const LIGHT_RATE: u64 = 4;
+/// Light writes may get this far ahead of their rate.
+const LIGHT_BURST: u64 = 8;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Shortage {
@@ -47,6 +52,9 @@ pub struct Floor {
     /// Logged, and yet to be flushed.
     unflushed: u64,
     clock: u64,
+    time: Option<Instant>,
+    /// How far the log is ahead of [`LIGHT_RATE`], up to two bursts.
+    burst: u64,
     is_freeing: bool,
     pub shortage: Shortage,
     /// In this shortage.
@@ -126,7 +134,11 @@ impl DiskStore {
             // Several primaries fill a disk at once, and what they have logged had better not wait.
             Taker::Follower | Taker::OverdueFollower => cost + kept - self.reserve(32) + to_compact,
         };
-        if left >= needed {
+        // A follower allows more, so that it takes what its primaries found light.
+        let most_burst = if taker == Taker::Primary { LIGHT_BURST } else { LIGHT_BURST * 3 / 2 };
+        let is_light = floor.burst + logged <= self.reserve(most_burst);
+        let waived = if is_light { kept - self.reserve(48) } else { 0 };
+        if left + waived >= needed {
             return true;
         }
         floor.note(shortage);
@@ -148,7 +160,11 @@ impl DiskStore {
     /// Due whenever more than a little has been logged, and now and then for what others do to the disk.
     pub(super) fn measure_room(&mut self) {
         let (free, unwritten) = (self.table_cache.volume.free_with_unfinished(), self.log.unwritten_bytes());
+        let (now, rate, burst) = (Instant::now(), self.reserve(LIGHT_RATE), self.reserve(LIGHT_BURST));
         let floor = &mut self.floor;
+        let seconds = floor.time.replace(now).map_or(f64::INFINITY, |last| (now - last).as_secs_f64());
+        let ahead = (floor.burst + self.clock - floor.clock).saturating_sub((seconds * rate as f64) as u64);
+        floor.burst = ahead.min(2 * burst);
         (floor.free, floor.unwritten, floor.unflushed, floor.clock) =
             (free, unwritten, self.summaries.memory, self.clock);
         if free < unwritten + self.summaries.memory + self.reserve(48) {

@@ -103,6 +103,25 @@ fn a_primary_stops_before_a_follower_and_both_leave_room_to_flush_what_they_took
 }
 
 #[test]
+fn light_writes_pass_the_upper_floor_but_not_the_lower_and_heavy_ones_pass_neither() {
+    let taken = |free, taker| {
+        let (home, shard) = (Home::in_memory(), shard_of(0));
+        let store = &mut home.open(LIMITS).store;
+        store.set_disk_size(used(&home) + free);
+        // No time passes for a store that doesn't measure its disk again.
+        (1..100).find(|&index| {
+            let has_room = store.has_room(shard, VALUE_BYTES, taker);
+            store.append(shard, &[put(at(1, index), "0", Some(noise(index, VALUE_BYTES).into()))]);
+            !has_room
+        })
+    };
+    // The first that is turned away follows a burst of 512 or 768 KiB, or the 256 KiB that pass any floor.
+    assert_eq!(taken(RESERVE * 3 / 4, Taker::Primary), Some(9));
+    assert_eq!(taken(RESERVE * 3 / 4, Taker::Follower), Some(13));
+    assert_eq!(taken(RESERVE * 3 / 8, Taker::Primary), Some(5));
+}
+
+#[test]
 fn a_store_that_starts_with_no_free_byte_gives_up_its_mirrors_and_frees_itself() {
     let home = Home::in_memory();
     let mut running = home.open(Limits { window_bytes: 80 << 20, ..LIMITS });
