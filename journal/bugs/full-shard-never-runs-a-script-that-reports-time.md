@@ -11,6 +11,7 @@ compared by the deadline, but a script gets a plain number, and may do anything 
 **Fix.** A run that has read the clock is compared by its footprint: all that it read, and all that it wrote. The mark is
 gone. If the writes show the time too, no two runs match. After four previews the reply is then stored, if it has at most
 4 KiB, and otherwise the request gets `OOM`. The digest's two low bits carry the count, so no message changes.
+[A later fix](full-shard-refuses-contended-pops-that-read-the-clock.md) changed which mismatches count.
 
 Comparing every request by its footprint was rejected. A deletion of one field of a busy hash has a steady reply and a
 changing footprint. Refusing every request after a few mismatches was rejected too: 32 clients that pop one list all preview

@@ -12,18 +12,25 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub(super) struct Footprint<'a> {
     keys: &'a mut dyn Keys,
-    digest: u64,
+    digests: Digests,
     has_read_the_clock: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Digests {
+    pub whole: u64,
+    /// Only another request changes this part, or a key's end.
+    pub reads: u64,
 }
 
 impl<'a> Footprint<'a> {
     pub fn of(keys: &'a mut dyn Keys) -> Self {
-        Self { keys, digest: 0, has_read_the_clock: false }
+        Self { keys, digests: Digests::default(), has_read_the_clock: false }
     }
 
     /// `None` unless the run has read the clock, so that its reply may change with nothing else.
-    pub fn digest_if_timed(&self) -> Option<u64> {
-        self.has_read_the_clock.then_some(self.digest)
+    pub fn digests_if_timed(&self) -> Option<Digests> {
+        self.has_read_the_clock.then_some(self.digests)
     }
 
     /// The notes are summed, since a request's writes come in no fixed order.
@@ -33,7 +40,14 @@ impl<'a> Footprint<'a> {
             let shape = [header.seed(), size as u64].map(u64::to_le_bytes);
             xxh3_64_with_seed(bytes, xxh3_64_with_seed(shape.as_flattened(), place))
         });
-        self.digest = self.digest.wrapping_add(note);
+        self.digests.whole = self.digests.whole.wrapping_add(note);
+        self.digests.reads = self.digests.reads.wrapping_add(note);
+    }
+
+    fn note_write(&mut self, access: &str, key: &[u8], value: Option<&Value>) {
+        let reads = self.digests.reads;
+        self.note_value(access, key, value);
+        self.digests.reads = reads;
     }
 
     fn note_value(&mut self, access: &str, key: &[u8], value: Option<&Value>) {
@@ -62,7 +76,7 @@ impl Keys for Footprint<'_> {
     }
 
     fn put(&mut self, key: Bytes, value: Option<Value>) {
-        self.note_value("put", &key, value.as_ref());
+        self.note_write("put", &key, value.as_ref());
         self.keys.put(key, value);
     }
 
@@ -112,7 +126,7 @@ impl Keys for Footprint<'_> {
     }
 
     fn keep_token(&mut self, token: &Token, reply: Bytes) -> Result<(), ReadError> {
-        self.note_value("kept token", &token.name, Some(&reply.clone().into()));
+        self.note_write("kept token", &token.name, Some(&reply.clone().into()));
         self.keys.keep_token(token, reply)
     }
 

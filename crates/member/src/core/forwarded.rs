@@ -9,8 +9,8 @@
 //! tries that once with a huge reply, or one for which the gateway may have no room, but stores one that has changed
 //! meanwhile, which may never stop changing.
 //!
-//! A reply that may show the time is never the same twice. A full shard compares such a run by its [`Footprint`], and gives
-//! up previewing it after a few mismatches, since its writes may show the time too.
+//! A reply that shows the time is never the same twice. So a full shard compares a run that has read the clock by its reply
+//! and by its [`Footprint`] in turn. The shard gives up after a few mismatches, since both may show the time.
 
 use std::cell::Cell;
 
@@ -25,13 +25,15 @@ use ebb_resp::{Reply, Spending};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::clock::Clock;
-use super::footprint::Footprint;
+use super::footprint::{Digests, Footprint};
 use super::room::SlotRoom;
 
 /// More than any one value.
 const HUGE_REPLY_BYTES: usize = ebb_protocol::slots::MAX_VALUE_BYTES + (1 << 20);
 /// The low bits of a footprint's digest count the mismatches before it, so that the gateway brings the count back.
 const MOST_MISMATCHES: u64 = 0b11;
+/// The next bits stand for what the run has read. They only tell whether a mismatch is due to the time.
+const READS_BITS: u64 = 0xfff << 2;
 
 /// What a member needs to know of a client's request, beyond what replication does.
 pub trait Command: Operation {
@@ -129,8 +131,8 @@ pub struct Forwarded<C> {
 /// The result of one run.
 struct Run {
     dedup_record: DedupRecord,
-    /// What a preview is compared by, unless that is the reply's bytes.
-    footprint: Option<u64>,
+    /// What a preview may be compared by, besides the reply's bytes.
+    footprint: Option<Digests>,
 }
 
 /// What becomes of a run whose reply is too long to store without a preview.
@@ -272,8 +274,8 @@ impl<C: Command> Forwarded<C> {
         Ok(())
     }
 
-    fn compare(&self, previewed: Option<u64>, reply: &[u8], footprint: Option<u64>) -> Comparison {
-        let Some(footprint) = footprint.map(|digest| digest & !MOST_MISMATCHES) else {
+    fn compare(&self, previewed: Option<u64>, reply: &[u8], footprint: Option<Digests>) -> Comparison {
+        let Some(footprint) = footprint else {
             let digest = xxh3_64(reply);
             return match previewed {
                 Some(previewed) if previewed == digest => Comparison::Matches(digest),
@@ -281,12 +283,20 @@ impl<C: Command> Forwarded<C> {
                 _ => Comparison::Preview(digest),
             };
         };
-        let Some(previewed) = previewed else { return Comparison::Preview(footprint) };
-        match previewed & MOST_MISMATCHES {
-            _ if previewed & !MOST_MISMATCHES == footprint => Comparison::Matches(previewed),
-            MOST_MISMATCHES if reply.len() <= SMALL_REPLY_BYTES => Comparison::Store,
+        let digest_after = |mismatches: u64| {
+            let compared = if mismatches.is_multiple_of(2) { xxh3_64(reply) } else { footprint.whole };
+            compared & !(READS_BITS | MOST_MISMATCHES) | footprint.reads & READS_BITS | mismatches
+        };
+        let Some(previewed) = previewed else { return Comparison::Preview(digest_after(0)) };
+        let (mismatches, is_small) = (previewed & MOST_MISMATCHES, reply.len() <= SMALL_REPLY_BYTES);
+        let digest = digest_after(mismatches);
+        match mismatches {
+            _ if (digest ^ previewed) & !READS_BITS == 0 => Comparison::Matches(previewed),
+            // Another request came between the two runs, as when many clients pop one list.
+            _ if digest & READS_BITS != previewed & READS_BITS && !is_small => Comparison::Preview(digest),
+            MOST_MISMATCHES if is_small => Comparison::Store,
             MOST_MISMATCHES => Comparison::Refuse,
-            mismatches => Comparison::Preview(footprint + mismatches + 1),
+            _ => Comparison::Preview(digest_after(mismatches + 1)),
         }
     }
 
@@ -296,7 +306,7 @@ impl<C: Command> Forwarded<C> {
             Some(command) => {
                 let (reply, footprint) = if self.is_shard_full() && self.stamp.turn.is_some() {
                     let mut footprint = Footprint::of(keys);
-                    (command.run(&mut footprint)?, footprint.digest_if_timed())
+                    (command.run(&mut footprint)?, footprint.digests_if_timed())
                 } else {
                     (command.run(keys)?, None)
                 };
@@ -510,8 +520,8 @@ mod tests {
     }
 
     #[test]
-    fn a_script_whose_writes_show_the_time_ends_after_a_few_previews() {
-        let source = "return redis.call('set', 'k', redis.call('time')[2], 'get')";
+    fn a_script_whose_writes_and_reply_show_the_time_ends_after_a_few_previews() {
+        let source = "local now = redis.call('time')[2] return {now, redis.call('set', 'k', now, 'get')}";
         for (length, is_stored) in [(1000, true), (SMALL_REPLY_BYTES, false)] {
             let mut shard = Shard { value: Some(vec![1; length].into()), ..Shard::default() };
             let mut previewed = None;
@@ -523,6 +533,27 @@ mod tests {
                 last == Some(Verdict::NoRoom)
             });
             assert_eq!((shard.is_deleted, shard.kept.is_some()), (is_stored, is_stored));
+        }
+    }
+
+    #[test]
+    fn a_pop_that_reads_the_clock_is_not_refused_however_many_others_come_first() {
+        for source in [
+            "redis.call('time') return redis.call('getdel', 'k')",
+            "return {redis.call('time'), redis.call('getdel', 'k')}",
+            "return redis.call('set', 'k', redis.call('time')[2], 'get')",
+        ] {
+            let (mut shard, mut previewed) = (Shard::default(), None);
+            for byte in 0..20 {
+                shard.value = Some(vec![byte; 5000].into());
+                assert!(
+                    matches!(eval(&mut shard, source, &mut previewed), Verdict::Preview { .. }),
+                    "{source}"
+                );
+            }
+            let mut verdicts = (0..2).map(|_| eval(&mut shard, source, &mut previewed));
+            let last = verdicts.find(|verdict| !matches!(verdict, Verdict::Preview { .. }));
+            assert!(last == previewed.map(Verdict::AsPreviewed) && shard.is_deleted, "{source}");
         }
     }
 
