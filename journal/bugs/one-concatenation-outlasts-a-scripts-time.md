@@ -11,15 +11,14 @@ between, so the hook never looked at the time.
 **Fix.** Once a script calls `setmetatable`, the hook also runs at every call, until the script ends. No other instruction
 calls more than one function, and a script has no other way to a metamethod.
 
-Timing the slowest single calls then found that one `table.concat` of 450,000 numbers takes 0.56 s. It is now in Rust, and
-looks at the budget for each element.
+Timing the slowest single calls then found that one `table.concat` of 450,000 numbers takes 0.56 s. It now looks at the
+budget [after each slice](guards-refuse-scripts-that-used-to-fit.md).
 
 Wrapping each slow function of C in Lua was rejected. It needs a complete list, which has `upper`, `format`, `tonumber` and
 `next` too, and it changes the line and the argument's number in their errors. A hook on all scripts' calls would also run
 for each string that `mlua` makes.
 
-**Cost.** Only scripts with a metatable pay for the hook. A script that makes 1,000 strings into one takes 232 µs in a debug
-build, up from 102, since each element crosses `mlua`.
+**Cost.** Only scripts with a metatable pay for the hook.
 
 **Test.** `one_concatenation_outlasts_a_scripts_time`, `a_halt_ends_a_concatenation_between_its_metamethods` and
 `concat_is_luas_but_can_be_halted`.

@@ -9,7 +9,7 @@ use crate::errors;
 use crate::state::State;
 
 /// Crossing into Rust takes as long as so many instructions.
-const CALL_STEPS: usize = 4;
+pub(crate) const CALL_STEPS: usize = 4;
 
 pub(crate) struct Call<'a> {
     pub lua: &'a Lua,

@@ -15,6 +15,8 @@ pub(crate) const MEMORY_BYTES: usize = 32 << 20;
 #[derive(Default)]
 pub(crate) struct State {
     pub budget: RefCell<Budget>,
+    /// So many of the next steps are the sandbox's own, and free.
+    waived_steps: Cell<usize>,
     pub halt: Cell<Option<Halt>>,
     pub wants_resp3: Cell<bool>,
     pub random: Cell<u64>,
@@ -34,6 +36,7 @@ impl State {
     pub fn begin(&self, budget: Budget, seed: u64) {
         let Self {
             budget: own_budget,
+            waived_steps,
             halt,
             wants_resp3,
             random,
@@ -46,6 +49,7 @@ impl State {
         } = self;
         is_error_handled.set(false);
         raised_bytes.set(0);
+        waived_steps.set(0);
         own_budget.replace(budget);
         random.set(seed);
         let _earlier = (halt.take(), wants_resp3.take(), json.take(), names.take(), failed_line.take());
@@ -53,8 +57,15 @@ impl State {
 
     /// Fails for good once the run is halted.
     pub fn charge(&self, steps: usize) -> Result<()> {
-        let may_go_on = self.halt.get().is_none() && self.budget.borrow_mut().spend(steps);
+        let waived = self.waived_steps.get().min(steps);
+        self.waived_steps.update(|left| left - waived);
+        let may_go_on = self.halt.get().is_none() && self.budget.borrow_mut().spend(steps - waived);
         if may_go_on { Ok(()) } else { Err(self.stop(Halt::Time)) }
+    }
+
+    /// A guard's fixed cost is waived, so that a new guard refuses no script that used to fit. Its time still counts.
+    pub fn waive(&self, steps: usize) {
+        self.waived_steps.update(|waived| waived + steps);
     }
 
     pub fn charge_bytes(&self, bytes: usize) -> Result<()> {

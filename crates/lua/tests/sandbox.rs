@@ -296,6 +296,21 @@ fn no_text_of_an_error_passes_for_a_limit() {
     assert_eq!(run("return select(2, xpcall(error, error))"), text("error in error handling"));
 }
 
+/// The limits are what a turn of each loop took in 0.6.0.
+#[test]
+fn guards_take_none_of_a_scripts_steps() {
+    for (call, most) in
+        [("pcall(f)", 14), ("pcall(f, i)", 15), ("pcall(cjson.decode, '1')", 33), ("table.concat(t, '')", 6)]
+    {
+        let source = format!(
+            "local f, t = function() end, {{'a', 'b', 'c', 'd'}} local began = os.clock()
+            for i = 1, 100 do {call} end return (os.clock() - began) * 1e6"
+        );
+        let Ok(Reply::Integer(steps)) = run(&source) else { panic!("{call} failed") };
+        assert!((most / 2..=most).contains(&steps), "{call} takes {steps} steps");
+    }
+}
+
 #[test]
 fn errors_count_as_memory() {
     let name = "n".repeat(100_000);
@@ -326,6 +341,13 @@ fn concat_is_luas_but_can_be_halted() {
         error("return table.concat({'a', {}})")
             .contains("1: invalid value (table) at index 2 in table for 'concat'")
     );
+    for length in [4095, 4096, 4097, 8192, 8193] {
+        let fill = format!("local t = {{}} for i = 1, {length} do t[i] = 'a' end");
+        let is_right = format!("table.concat(t, ', ') == ('a, '):rep({length} - 1) .. 'a'");
+        assert_eq!(run(&format!("{fill} return {is_right}")), Ok(Reply::Integer(1)));
+        let gap = format!("(nil) at index {} in", length + 1);
+        assert!(error(&format!("{fill} table.concat(t, '', 1, 2^31 - 1)")).contains(&gap));
+    }
     // If the call came to its end, it would run out of memory there.
     let fill = "local big, t = ('a'):rep(4e6), {} for i = 1, 4e5 do t[i] = 1.2345678901e-300 end";
     let source = format!("{fill} for i = 1, 9 do t[#t + 1] = big end table.concat(t)");

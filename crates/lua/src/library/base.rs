@@ -6,6 +6,8 @@ use crate::call::{Library, type_name};
 use crate::{errors, hook};
 
 const SECONDS_IN_A_STEP: f64 = 1e-8;
+/// What `watch_calls` adds to `setmetatable`.
+const WATCH_STEPS: usize = 8;
 
 pub(super) fn fill(library: &Library) -> Result<()> {
     library.define_free("handle", errors::handle)?;
@@ -15,9 +17,10 @@ pub(super) fn fill(library: &Library) -> Result<()> {
     library.define("caught_from_c", |call| {
         errors::caught_from_c(call.lua, call.state, call.get(1), call.get(2).clone())
     })?;
-    library.define("watch_calls", |call| match call.state.watches_calls.get() {
-        true => Ok(()),
-        false => hook::set(call.lua, call.state, true),
+    library.define_free("waive", |_, state, steps| state.waive(steps.as_usize().unwrap_or(0)))?;
+    library.define("watch_calls", |call| {
+        call.state.waive(WATCH_STEPS);
+        if call.state.watches_calls.get() { Ok(()) } else { hook::set(call.lua, call.state, true) }
     })?;
     // A real clock would differ between two runs of one request.
     library.define_free("clock", |_, state, _| state.budget.borrow().steps() as f64 * SECONDS_IN_A_STEP)?;

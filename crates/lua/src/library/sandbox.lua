@@ -65,12 +65,19 @@ local function bind(work, ...)
   end
 end
 
+-- A script pays for a bare `pcall`, and not for the instructions that give it a handler.
+local waive = base.waive
 function globals.pcall(...)
   local work = ...
   if is_in_c[work] or not is_callable[type(work)] then
+    waive(8)
     return after_pcall_of_c(work, raw_pcall(...))
+  elseif select("#", ...) == 1 then
+    waive(19)
+    return after_pcall(raw_xpcall(work, handle))
   end
-  return after_pcall(raw_xpcall(select("#", ...) == 1 and work or bind(...), handle))
+  waive(38)
+  return after_pcall(raw_xpcall(bind(...), handle))
 end
 
 -- A script can't see the stack, so its handler may run once that has unwound. Lua gives a handler its own errors too.

@@ -2,15 +2,18 @@
 //!
 //! A table with 30 entries can have a length of a billion.
 
-use mlua::{Function, Lua, Result, Table, Value};
+use mlua::{Function, Lua, LuaString, Result, Table, Value};
 
 use crate::Halt;
-use crate::call::{Call, Library, type_name};
+use crate::call::{CALL_STEPS, Call, Library, as_number, type_name};
 
 /// The name in Lua's registry of the table that has each read-only view as a key.
 pub(crate) const VIEWS: &str = "views";
 /// Lua's stack holds 8,000 values, and the call that takes these needs some more.
 const MOST_RESULTS: i64 = 7900;
+/// So many numbers are printed in a few milliseconds.
+const SLICE: i32 = 4096;
+const ELEMENTS_IN_A_STEP: usize = 8;
 
 pub(super) fn fill(library: &Library, lua: &Lua) -> Result<()> {
     let originals: Table = lua.globals().raw_get("table")?;
@@ -30,7 +33,8 @@ pub(super) fn fill(library: &Library, lua: &Lua) -> Result<()> {
         call.state.charge(if place > 0 { (length - i64::from(place)).max(0) as usize } else { 0 })?;
         remove.call::<mlua::MultiValue>((list, place))
     })?;
-    library.define("concat", concat)?;
+    let original: Function = originals.raw_get("concat")?;
+    library.define("concat", move |call| concat(call, &original))?;
     // These two only check the arguments, for `sandbox.lua`.
     library.define("sort", |call| match (changeable(call)?, call.get(2)) {
         (_, Value::Nil | Value::Function(_)) => Ok(()),
@@ -47,27 +51,39 @@ pub(super) fn fill(library: &Library, lua: &Lua) -> Result<()> {
     })
 }
 
-/// Lua's own can't be stopped, and takes half a second to print a long list of numbers.
-fn concat(call: &Call) -> Result<Value> {
+/// Lua's own can't be stopped, and takes half a second to print a long list of numbers. So it gets a slice at a time.
+fn concat(call: &Call, original: &Function) -> Result<LuaString> {
+    call.state.waive(CALL_STEPS + call.count() + 1);
     let separator = (!call.get(2).is_nil()).then(|| call.string(2)).transpose()?.map(|it| it.as_bytes());
     let list = call.table(1)?;
     let first = call.optional_integer(3)?.unwrap_or(1) as i32;
     let last = call.optional_integer(4)?.unwrap_or(list.raw_len() as i64) as i32;
-    let mut out = Vec::new();
-    for place in first..=last {
-        let element: Value = list.raw_get(place)?;
-        // A string takes no step of its own, since putting it there has taken some.
-        call.state.charge(usize::from(!element.is_string()))?;
-        let kind = type_name(&element);
-        let invalid =
-            || call.error(format_args!("invalid value ({kind}) at index {place} in table for 'concat'"));
-        let text = call.lua.coerce_string(element)?.ok_or_else(invalid)?.as_bytes();
-        let gap = separator.as_deref().filter(|_| place < last).unwrap_or_default();
-        call.state.check_size(out.len() + text.len() + gap.len())?;
-        out.extend_from_slice(&text);
-        out.extend_from_slice(gap);
+    let join = |from: i32, to: i32| {
+        let text: LuaString = original.call((list, call.get(2), from, to)).map_err(|error| {
+            let mut elements = (from..=to).map(|place| (place, list.raw_get(place).unwrap_or(Value::Nil)));
+            match elements.find(|(_, element)| !element.is_string() && as_number(element).is_none()) {
+                Some((place, element)) => call.error(format_args!(
+                    "invalid value ({}) at index {place} in table for 'concat'",
+                    type_name(&element)
+                )),
+                None => error,
+            }
+        })?;
+        call.state.charge((from..=to).count() / ELEMENTS_IN_A_STEP)?;
+        call.state.charge_bytes(text.as_bytes().len()).map(|()| text)
+    };
+    if last <= first.saturating_add(SLICE - 1) {
+        return join(first, last);
     }
-    call.make_string(&out)
+    let mut out = Vec::new();
+    for from in (first..=last).step_by(SLICE as usize) {
+        let text = join(from, last.min(from.saturating_add(SLICE - 1)))?.as_bytes();
+        let gap = separator.as_deref().filter(|_| from > first).unwrap_or_default();
+        call.state.check_size(out.len() + gap.len() + text.len())?;
+        out.extend_from_slice(gap);
+        out.extend_from_slice(&text);
+    }
+    call.lua.create_string(out)
 }
 
 /// The first argument, and its length. A view is always empty, and has a metatable.
