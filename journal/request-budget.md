@@ -37,6 +37,7 @@ end a run, and it looks for a guess before anything else, so no error, limit or 
 
 What a run asks for waits in memory, so it may guess four keys, and one more for each that it has found. A thousand keys then
 take nine runs. A script that fails on an absent key, or follows a chain, still takes a run for each, and may meet the limit.
+A plain request guesses too, [from its second run](bugs/length-before-a-read-takes-a-run-for-each-key.md).
 
 ## What it costs
 
@@ -70,6 +71,8 @@ request of a pipeline, in three runs of each debug build side by side.
 `GET` was higher in each pair, though it has no draft and reads no clock. Only its request has grown, by the spending.
 
 ## What is left
+
+Keys in tables [use up a run's time](bugs/keys-in-tables-use-up-a-requests-time.md) at about 30,000.
 
 The budget covers a request's run, and not decoding it or logging its writes. That is why the largest `MSET` holds a member as
 long as before.

@@ -111,7 +111,7 @@ impl<'a> Draft<'a> {
             held_bytes: 0,
             budget,
             scripts: Usage::default(),
-            guesses: Guesses::after(spending.get().values_found()),
+            guesses: Guesses::after(spending.get().values_found(), spending.get().has_run()),
             seed,
             random: None,
             tokens: HashMap::new(),
@@ -171,7 +171,8 @@ impl<'a> Draft<'a> {
         }
         let part = self.guesses.absent_if_cold(self.keys.part(key, span))?;
         self.count_read(part.as_ref().map_or(0, |part| part.metadata.size))?;
-        if part.as_ref().is_none_or(|part| part.bytes.len() == part.metadata.size) {
+        // A rehearsal finds every key absent, and must still ask for the whole value if a later command needs it.
+        if part.as_ref().map_or(!self.is_rehearsal(), |part| part.bytes.len() == part.metadata.size) {
             let whole = part.clone().map(|part| Value { header: part.metadata.header, bytes: part.bytes });
             self.read.insert(key.clone(), whole);
         } else {

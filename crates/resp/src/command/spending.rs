@@ -21,6 +21,7 @@ pub struct Spending {
     unbroken_time: Duration,
     /// The whole values that its last run found.
     values_found: usize,
+    has_run: bool,
     restarts: u8,
     is_untimed: bool,
 }
@@ -53,6 +54,10 @@ impl Spending {
         }
     }
 
+    pub(super) fn has_run(&self) -> bool {
+        self.has_run
+    }
+
     pub(super) fn values_found(&self) -> usize {
         self.values_found
     }
@@ -60,7 +65,7 @@ impl Spending {
     pub(super) fn after(mut self, is_rehearsal: bool, time: Duration, values_found: usize) -> Self {
         self.time += time;
         if !is_rehearsal {
-            (self.unbroken_time, self.values_found) = (time, values_found);
+            (self.unbroken_time, self.values_found, self.has_run) = (time, values_found, true);
         }
         self
     }

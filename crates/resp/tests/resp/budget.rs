@@ -41,6 +41,15 @@ fn a_script_finds_a_thousand_cold_keys_in_a_few_runs_and_only_its_last_has_an_ef
     assert_eq!((connection.keys.len(), connection.written.len()), (1, 1001));
 }
 
+/// No rehearsal helps here, as with a hash whose start shows that its fields have deadlines.
+#[test]
+fn a_transaction_finds_a_thousand_cold_keys_in_a_few_runs_and_only_its_last_has_an_effect() {
+    let mut connection = with_cold_keys(1000);
+    let commands = Vec::from_iter((1..=1000).map(|number| format!("INCR {{k}}{number}")));
+    assert!(repeat(&mut connection, &commands.join(";"), 1).ends_with(":1001 :1002"));
+    assert!(connection.runs < 12 && connection.written.len() == 1000, "{}", connection.runs);
+}
+
 #[test]
 fn a_run_that_took_a_cold_key_for_absent_gives_neither_its_error_nor_its_halt() {
     for if_absent in ["error('absent')", "while true do end", "return 'absent'"] {
@@ -97,6 +106,13 @@ fn a_length_needs_only_the_start_of_its_collection() {
     add(&mut connection, "RPUSH", "list", std::iter::repeat_n("x".repeat(100_000), 5));
     assert_eq!(connection.say("LLEN list"), ":5");
     assert!(connection.bytes_given < 10_000, "{}", connection.bytes_given);
+}
+
+#[test]
+fn a_rehearsal_asks_for_a_whole_value_after_its_start() {
+    let mut connection = Connection { rehearsed: Some(Vec::new()), ..Connection::logged_in() };
+    repeat(&mut connection, "HLEN {k}a; HGET {k}a f; LLEN {k}b; GETRANGE {k}c 0 9; GET {k}c", 1);
+    assert_eq!(connection.rehearsed.unwrap(), ["{k}a", "{k}c"]);
 }
 
 #[test]

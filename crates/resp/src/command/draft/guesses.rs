@@ -1,8 +1,9 @@
-//! How a request with a script finds out what to read from the disk.
+//! How a request finds out what to read from the disk, beyond what its rehearsal finds.
 //!
 //! A script's keys may follow from its values, so no rehearsal finds them. If each cold key ended the run, a thousand would
 //! take a thousand runs. So the run goes on as if the key were absent, only to meet the next ones, and is then dropped.
 //! What it asks for waits in memory, so it may ask for about as many again as it has found.
+//! A plain request does the same from its second run, since what a command reads may follow from the start of its value.
 
 use ebb_protocol::store::ReadError;
 
@@ -22,9 +23,9 @@ pub(super) struct Guesses {
 }
 
 impl Guesses {
-    pub fn after(values_found_before: usize) -> Self {
+    pub fn after(values_found_before: usize, has_run: bool) -> Self {
         let values_ahead = FIRST_GUESSES + 2 * values_found_before;
-        Self { are_allowed: false, made: 0, keys_found: 0, values_found: 0, values_ahead }
+        Self { are_allowed: has_run, made: 0, keys_found: 0, values_found: 0, values_ahead }
     }
 
     /// If so, nothing of the run may take effect or be told.

@@ -40,6 +40,8 @@ pub struct Connection {
     pub cold: BTreeSet<Bytes>,
     /// Of the last request.
     pub runs: usize,
+    /// If set, requests are only rehearsed, and this gets the keys whose whole values they ask for.
+    pub rehearsed: Option<Vec<Bytes>>,
 }
 
 struct Member(Features);
@@ -54,6 +56,7 @@ struct Shard<'a> {
     tokens: &'a mut BTreeMap<Token, Bytes>,
     cold: &'a mut BTreeSet<Bytes>,
     awaited: Vec<Bytes>,
+    rehearsed: Option<&'a mut Vec<Bytes>>,
 }
 
 impl Connection {
@@ -103,7 +106,7 @@ impl Connection {
         if !self.is_timed {
             request.spending().set(Spending::untimed());
         }
-        let Self { keys, tokens, written, now, cold, runs, .. } = self;
+        let Self { keys, tokens, written, now, cold, runs, rehearsed, .. } = self;
         let mut shard = Shard {
             slot: request.slot(),
             writable: request.may_write(),
@@ -114,6 +117,7 @@ impl Connection {
             bytes_given: 0,
             cold,
             awaited: Vec::new(),
+            rehearsed: rehearsed.as_mut(),
         };
         let mut reply = BytesMut::new();
         let outcome = Outcome::Done(shard.run(&request, runs));
@@ -191,6 +195,7 @@ impl Shard<'_> {
 /// Also holds each request to what it declared: its slot, and whether it writes.
 impl Keys for Shard<'_> {
     fn value(&mut self, key: &[u8]) -> Result<Option<Value>, ReadError> {
+        self.rehearsed.iter_mut().for_each(|asked| asked.push(Bytes::copy_from_slice(key)));
         Ok(self.live(key)?.inspect(|value| self.bytes_given += value.size()))
     }
 
@@ -213,6 +218,10 @@ impl Keys for Shard<'_> {
 
     fn now(&mut self) -> Result<Now, ReadError> {
         Ok(self.now)
+    }
+
+    fn is_rehearsal(&self) -> bool {
+        self.rehearsed.is_some()
     }
 
     fn note_made(&mut self, bytes: usize) {
