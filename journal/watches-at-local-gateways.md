@@ -54,6 +54,6 @@ Medians of 300 connections, in milliseconds, with the range of three alternating
 | `WATCH` of a noted slot, files in memory | 0.2 | 0.4 | 0.2 | 0.5 to 0.6 |
 | A later transaction, files in memory | 0.4 | 0.6 to 0.7 | 0.4 | 0.8 to 1.0 |
 
-So at a local gateway, a new slot's `WATCH` and a connection's first transaction each take about 3 ms longer. Both now fail if two of three holders, or both offices, are silent. Two members each have one more connection from every local gateway, and carry its letters on their own thread.
+So at a local gateway, a new slot's `WATCH` and a connection's first transaction each take about 3 ms longer. Both now fail if two of three holders, or both offices, are silent for [as long as the client waits](bugs/members-outage-fails-local-transactions.md). Two members each have one more connection from every local gateway, and carry its letters on their own thread.
 
 Eight programs shared one key through three local gateways and a host's, and none of 3,345 transactions was refused. That includes 30 with one member frozen.

@@ -51,6 +51,7 @@ const BATCH: Duration = Duration::from_millis(5);
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// After `SIGTERM`. It outlasts the wait for a client that reads nothing.
 pub const STOPS_WITHIN: Duration = Duration::from_secs(45);
+const NOTES_SETTLE_WITHIN: Duration = Duration::from_secs(2);
 const TIDY_EVERY: Duration = Duration::from_secs(5);
 
 /// The running endpoint or host's gateway, or a new one. `None` while someone else is starting it.
@@ -247,6 +248,13 @@ async fn stop(services: &BTreeMap<String, Service>) {
                 sleep(BATCH).await;
             }
         }
+        // A note of a watch that has ended would outlive its author, and count as a lost watch.
+        let settled = async {
+            while !services.values().all(Service::has_saved_its_watches) {
+                sleep(BATCH).await;
+            }
+        };
+        let _ = tokio::time::timeout(NOTES_SETTLE_WITHIN, settled).await;
         sleep(ebb_gateway::connection::TO_READ_REPLIES).await;
     };
     let _ = tokio::time::timeout(STOPS_WITHIN, empty).await;

@@ -113,6 +113,11 @@ impl<S> Connection<S> {
         since + self.current_library().longest_wait_in_a_move() - TO_REPLY
     }
 
+    /// The same for one that waits for members to return.
+    pub(super) fn end_of_patience(&self, since: Time) -> Time {
+        since + self.current_library().patience.usual - TO_REPLY
+    }
+
     fn gate_out(
         &self,
         departure: &mut Departure,

@@ -39,8 +39,7 @@ pub(super) struct Watching {
     pub passed: Option<Box<PassedWatches>>,
     /// The replies before this one are to watches that have ended.
     open_from: Tag,
-    /// Empty replies, each of which holds back that of a `WATCH` until its note is spread. It fails if that takes until then.
-    unspread: VecDeque<(Tag, NotedSlot, Time)>,
+    unspread: VecDeque<Unspread>,
     /// An empty reply that holds back that of a transaction whose only watches are taken over.
     taken_over: Option<Tag>,
     pub redirected: RedirectedWatches,
@@ -57,6 +56,15 @@ pub(super) struct Watching {
     pub is_elsewhere: bool,
     /// The transaction that waits for an inquiry began a send.
     pub began_a_send: bool,
+}
+
+/// An empty reply that holds back that of a `WATCH` until its note is spread.
+struct Unspread {
+    tag: Tag,
+    noted: NotedSlot,
+    fails_at: Time,
+    /// A local gateway that has saved its own note waits this long, since the members that carry the other may return.
+    patient_until: Time,
 }
 
 /// A client that misses the reply to its `EXEC` may send that again, so these watches can still be lost.
@@ -84,13 +92,16 @@ impl<S: Socket> Connection<S> {
     }
 
     /// Due just before a `WATCH` starts.
-    pub(super) fn begin_watch(&mut self, slot: u16, backend: &mut impl Backend, now: Time) {
+    pub(super) fn begin_watch(&mut self, slot: u16, backend: &mut impl Backend, since: Time, now: Time) {
         self.become_a_watcher();
         let source = backend.source();
         let noted = backend.moves(|moves, now| self.add_watch(slot, source, moves, now));
         self.watching.ended.take_if(|ended| ended.sent_at.is_some());
         if !noted.is_spread() {
-            self.watching.unspread.push_back((self.replies.reserve(0, false), noted, now + QUORUM_WITHIN));
+            let (tag, fails_at) = (self.replies.reserve(0, false), now + QUORUM_WITHIN);
+            let is_local = backend.moves(|moves, _| moves.notes.is_local());
+            let patient_until = if is_local { self.end_of_patience(since).max(fails_at) } else { fails_at };
+            self.watching.unspread.push_back(Unspread { tag, noted, fails_at, patient_until });
         }
     }
 
@@ -200,8 +211,10 @@ impl<S> Connection<S> {
     /// Answers each `WATCH` whose note is spread, and fails those that have waited too long. Only an error keeps a client from
     /// relying on a watch that could be lost unnoticed. It comes too late for one whose transaction has been sent here.
     fn review_unspread(&mut self, now: Time) {
-        while let Some(&(tag, ref noted, limit)) = self.watching.unspread.front() {
+        while let Some(&Unspread { tag, ref noted, fails_at, patient_until }) = self.watching.unspread.front()
+        {
             if !noted.is_spread() {
+                let limit = if noted.is_spread_for_its_address() { patient_until } else { fails_at };
                 let Some(reply) = self.replies.ready(tag + 1).filter(|_| limit <= now) else { return };
                 if tag >= self.watching.open_from && !reply.starts_with(b"-") {
                     self.replies.replace(tag + 1, UNNOTED);
@@ -292,7 +305,14 @@ impl<S> Connection<S> {
     }
 
     /// Whether the other gateways have said what they know of the transaction's client.
-    pub(super) fn has_inquired(&mut self, transaction: &Request, backend: &mut impl Backend) -> bool {
+    pub(super) fn has_inquired(
+        &mut self,
+        transaction: &Request,
+        backend: &mut impl Backend,
+        since: Time,
+    ) -> bool {
+        let end = self.end_of_patience(since);
+        self.watching.inquired[1].be_patient_until(end);
         let subject = (self.callers(backend.source()), slot_of(transaction));
         let may_switch = self.follows_redirects() && !self.current_library().is_pooled;
         self.watching.inquired[0].is_past_suspicion = self.watching.has_had_a_transaction() && !may_switch;

@@ -88,7 +88,9 @@ impl<S: Socket> Connection<S> {
         now: Time,
     ) -> Gate {
         let begins_a_send = std::mem::take(&mut self.watching.began_a_send) || begins_a_send;
-        if self.first_tries.is_some() || request.is_transaction() && !self.has_inquired(request, backend) {
+        if self.first_tries.is_some()
+            || request.is_transaction() && !self.has_inquired(request, backend, since)
+        {
             self.watching.began_a_send = begins_a_send;
             return Gate::Wait;
         }
@@ -102,7 +104,7 @@ impl<S: Socket> Connection<S> {
         let is_redirect =
             matches!(&gate, Gate::Redirect(_)) || matches!(&gate, Gate::SendAway(it) if it == RELOAD);
         match &gate {
-            Gate::Open => return self.start(request, backend, now),
+            Gate::Open => return self.start(request, backend, since, now),
             Gate::SendAway(_) if self.is_shut() && self.may_be_amid_a_pipeline(now) => {
                 return self.refuse_rest_of_pipeline(now);
             }
@@ -120,13 +122,13 @@ impl<S: Socket> Connection<S> {
     }
 
     /// For a request that has passed the gate.
-    fn start(&mut self, request: &mut Request, backend: &mut impl Backend, now: Time) -> Gate {
+    fn start(&mut self, request: &mut Request, backend: &mut impl Backend, since: Time, now: Time) -> Gate {
         self.watching.is_elsewhere = false;
         if request.is_watch() && self.is_stopping_over() {
             return Gate::SendAway(Bytes::from_static(MOVING));
         } else if request.is_watch() {
             self.watching.redirected.remove(request);
-            self.begin_watch(request.slot(), backend, now);
+            self.begin_watch(request.slot(), backend, since, now);
         }
         let left = if request.is_transaction() {
             self.check_for_lost_watches(request, backend, now)

@@ -46,7 +46,7 @@ impl Moves {
         for (caller, inquired) in attempt.callers.into_iter().zip(inquired) {
             self.notes.end_inquiry(caller, attempt, inquired, &mut found, now);
         }
-        let Findings { mut suspects, states, unanswered_since } = found;
+        let Findings { mut suspects, states, unanswered_since, first_failed_at } = found;
         // Only the inquiry for a connection's first transaction tells how the others ended.
         suspects.iter_mut().for_each(|it| it.may_have_run |= !is_first);
         let is_refused = self.retries.refuses(attempt, &suspects, now) || unanswered_since.is_some();
@@ -60,8 +60,9 @@ impl Moves {
         let unanswered = suspects.iter().filter(|it| it.may_have_run && !it.may_be_finished);
         let ended_at =
             unanswered.map(|it| self.retries.noticed_at(it, attempt.slot)).chain([unanswered_since]).max();
-        let life =
-            ended_at.flatten().map_or(Duration::ZERO, |at| (at + LONGEST_LIFETIME).saturating_sub(now));
+        // A resend's first connection had ended before it came, so its wait for members counts towards that life.
+        let ended_at = ended_at.flatten().map(|at| at.min(first_failed_at.unwrap_or(at)));
+        let life = ended_at.map_or(Duration::ZERO, |at| (at + LONGEST_LIFETIME).saturating_sub(now));
         Err(if may_be_resent && attempt.may_write { Refusal::MayHaveRun(life) } else { Refusal::NotRun })
     }
 }

@@ -189,11 +189,11 @@ pub struct Notes {
     last_number: u64,
     ranking_number: u64,
     rankings: Rankings,
-    /// It is a local gateway, and its members carry no letters.
-    is_alone: bool,
     own: BTreeMap<Caller, Own>,
     closed: ClosedWatches,
     kept: BTreeMap<Caller, BTreeMap<Author, Kept>>,
+    /// The authors of the notes that came from this gateway's folder.
+    forebears: BTreeSet<Author>,
     rounds: BTreeMap<u64, Round>,
     spreading: Option<Spreading>,
     /// The number under which others' notes are being saved, and when that is given up.
@@ -213,6 +213,11 @@ impl NotedSlot {
     /// Whether most holders have each note, and all who answer.
     pub fn is_spread(&self) -> bool {
         self.0.load(Relaxed) == 0b11
+    }
+
+    /// At a local gateway, that takes only its own disk.
+    pub fn is_spread_for_its_address(&self) -> bool {
+        self.0.load(Relaxed) & 0b01 != 0
     }
 
     fn bit(caller: Caller) -> u8 {
@@ -323,10 +328,10 @@ impl Notes {
             features,
             ranking_number: 0,
             rankings: Rankings::new(gateway),
-            is_alone: false,
             own,
             closed: ClosedWatches::default(),
             kept,
+            forebears: BTreeSet::new(),
             rounds,
             spreading: None,
             saving: None,
@@ -385,6 +390,7 @@ impl Notes {
     pub fn load(&mut self, author: Author, notes: Vec<Note>, now: Time) {
         let own = notes.iter().filter(|note| note.author == author);
         let versions = BTreeMap::from_iter(own.map(|note| (note.caller, note.version)));
+        self.forebears.extend(notes.iter().map(|note| note.author));
         self.keep(notes, now);
         for Kept { note, was_loaded, .. } in self.kept.values_mut().filter_map(|it| it.get_mut(&author)) {
             let version = versions.get(&note.caller);
@@ -429,12 +435,20 @@ impl Notes {
 
     /// Due when a local gateway has heard from a member. Returns whether that is news.
     pub(super) fn set_alone(&mut self, is_alone: bool) -> bool {
-        let has_changed = !self.rankings.has_had_a_map || self.is_alone != is_alone;
+        let has_changed = !self.rankings.has_had_a_map || self.rankings.is_alone != is_alone;
         if has_changed {
-            (self.is_alone, self.rankings) = (is_alone, Rankings::new(self.me.gateway));
-            self.rankings.has_had_a_map = true;
+            self.rankings = Rankings::new(self.me.gateway);
+            (self.rankings.is_alone, self.rankings.has_had_a_map) = (is_alone, true);
+            if is_alone {
+                // What holders once said can no longer be brought up to date, and most of those watches have ended.
+                self.kept.values_mut().for_each(|it| it.retain(|author, _| self.forebears.contains(author)));
+            }
         }
         has_changed
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.rankings.is_local()
     }
 
     pub(crate) fn set_has_guests(&mut self, has_guests: bool) {
@@ -457,10 +471,14 @@ impl Notes {
 
     /// Due when a local gateway has a new line. What it sent on the last may be lost, and a client would get an error for that.
     pub fn resend(&mut self, now: Time) {
-        for (&number, round) in &self.rounds {
+        // The silence may have been the line's, and an author that isn't waited for seems to have lost its watches.
+        self.unanswered.clear();
+        for (&number, round) in &mut self.rounds {
             let Some((caller, slot)) = round.subject else { continue };
-            let silent = round.asked.iter().filter(|(_, until)| !until.is_zero());
-            self.outbox.extend(silent.map(|(to, _)| (*to, NoteMessage::Ask { number, caller, slot })));
+            for (to, until) in round.asked.iter_mut().filter(|(_, until)| !until.is_zero()) {
+                *until = (now + ANSWER_WITHIN).min(round.began + QUORUM_WITHIN).max(*until);
+                self.outbox.push((*to, NoteMessage::Ask { number, caller, slot }));
+            }
         }
         self.cut_spreading_short(now);
         self.due = Some(now);
@@ -481,7 +499,7 @@ impl Notes {
 
     /// Does nothing if the round has had a letter for that gateway.
     fn send(&mut self, round: u64, to: SocketAddr, message: NoteMessage, now: Time) {
-        let can_be_sent = !self.is_alone || to == self.me.gateway;
+        let can_be_sent = !self.rankings.is_alone || to == self.me.gateway;
         let Some(round) = self.rounds.get_mut(&round).filter(|it| can_be_sent && !it.asked.contains_key(&to))
         else {
             return;

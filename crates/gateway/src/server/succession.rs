@@ -87,7 +87,7 @@ impl Meter {
 }
 
 impl Service {
-    /// Otherwise those that it has passed on would seem to die with it.
+    /// Otherwise those that have ended, or that it has passed on, would seem to die with it.
     pub fn has_saved_its_watches(&self) -> bool {
         self.contacts.post.moves(|moves, now| moves.notes.is_settled(now))
     }

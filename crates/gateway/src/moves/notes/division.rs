@@ -84,6 +84,16 @@ impl Notes {
         Some(first)
     }
 
+    /// Whether any of these losses only stands for a watch that is on its way to the successor.
+    pub(super) fn awaits_a_receipt(&self, (caller, slot): (Caller, Option<u16>), now: Time) -> bool {
+        let is_on_its_way = |number| {
+            let passed = self.division.passed.range(..=number).next_back();
+            passed.is_some_and(|(_, it)| it.losses.contains(&number) && now < it.until)
+        };
+        self.division.awaits_receipts(now)
+            && self.losses(caller, slot).iter().any(|it| is_on_its_way(it.number))
+    }
+
     /// For a connection that has come from the predecessor, with the watches that are now noted here.
     pub fn take_on(&mut self, receipt: u64, slots: Vec<NotedSlot>, now: Time) {
         self.division.taken.push((receipt, slots, now + RECEIPT_WITHIN));

@@ -43,6 +43,8 @@ pub(super) struct Rankings {
     pub has_guests: bool,
     /// Until then, an empty ranking doesn't show that there are no holders.
     pub has_had_a_map: bool,
+    /// It is a local gateway, and its members carry no letters.
+    pub is_alone: bool,
 }
 
 /// The gateway and the standby of the client's hash, and one in a third zone if there is any. The table of clients has no
@@ -68,7 +70,16 @@ impl Quorum {
 impl Rankings {
     pub fn new(me: SocketAddr) -> Self {
         let (current, replaced, others, placed) = Default::default();
-        Self { me, current, replaced, others, placed, has_guests: false, has_had_a_map: false }
+        Self {
+            me,
+            current,
+            replaced,
+            others,
+            placed,
+            has_guests: false,
+            has_had_a_map: false,
+            is_alone: false,
+        }
     }
 
     pub fn follow(&mut self, ranking: &Ranking, now: Time) {
@@ -125,9 +136,10 @@ impl Rankings {
         }
     }
 
-    /// With no holders in its map, a gateway is its own.
+    /// With no holders in its map, a gateway is its own. A local one may be newer than their silence, so it waits for them.
     pub fn holders_of(&self, client: Source) -> BTreeSet<SocketAddr> {
-        let is_its_own = self.is_private(client) || self.current.candidates.is_empty() && self.has_had_a_map;
+        let needs_no_holders = if self.is_local() { self.is_alone } else { self.has_had_a_map };
+        let is_its_own = self.is_private(client) || self.current.candidates.is_empty() && needs_no_holders;
         if is_its_own { [self.me].into() } else { holders(&self.current, client) }
     }
 

@@ -13,6 +13,7 @@ use super::{
     Watcher,
 };
 use crate::moves::letter::Caller;
+use crate::moves::office::token_at;
 use crate::moves::retries::{Attempt, Suspect};
 use crate::ranking::Ranking;
 
@@ -24,6 +25,8 @@ pub(in crate::moves) struct Findings {
     pub states: BTreeSet<KeyState>,
     /// Too few holders have answered since then, so any watch may have been lost.
     pub unanswered_since: Option<Time>,
+    /// When the transaction's first round failed, if it has waited for another.
+    pub first_failed_at: Option<Time>,
 }
 
 /// What a connection has found out.
@@ -37,9 +40,30 @@ pub struct Inquired {
     void: BTreeSet<(Author, u64)>,
     /// It has had a transaction, and its client takes no watch from one open connection to another.
     pub is_past_suspicion: bool,
+    /// By when the transaction must be answered. New rounds may be tried until then.
+    patient_until: Time,
+    overtime: Option<Overtime>,
+    /// The local gateways whose silence has caused a new round.
+    outwaited: BTreeSet<Author>,
+}
+
+/// An inquiry that has gone past its first round.
+#[derive(Clone, Copy)]
+struct Overtime {
+    /// When the first round began.
+    since: Time,
+    /// The client's patience has ended, so the transaction is refused whatever the last round has found.
+    is_over: bool,
 }
 
 impl Inquired {
+    /// Another time means another transaction.
+    pub fn be_patient_until(&mut self, time: Time) {
+        if std::mem::replace(&mut self.patient_until, time) != time {
+            self.overtime = None;
+        }
+    }
+
     pub fn has_asked(&self) -> bool {
         self.ranking.is_some()
     }
@@ -82,6 +106,24 @@ impl Notes {
         self.rankings.to_ask(caller.source).filter(|quorum| !round.meets(quorum, self.me)).collect()
     }
 
+    /// An upgrade gives a local gateway a new address. So a silent one may have passed its watches on and ended since the
+    /// holders answered. This is true once for each.
+    fn has_outwaited_a_guest(
+        &self,
+        (caller, slot): (Caller, Option<u16>),
+        inquired: &mut Inquired,
+        number: u64,
+        now: Time,
+    ) -> bool {
+        let (round, before) = (&self.rounds[&number], inquired.outwaited.len());
+        if caller.is_anywhere() && now >= round.began + ANSWER_WITHIN {
+            let authors = self.kept_for(caller).filter(|it| it.note.concerns(slot)).map(|it| it.note.author);
+            let silent = authors.filter(|it| token_at(it.gateway).is_some() && !round.answered.contains(it));
+            inquired.outwaited.extend(silent);
+        }
+        inquired.outwaited.len() > before
+    }
+
     /// Due before each transaction, until it returns true.
     pub(in crate::moves) fn has_inquired(
         &mut self,
@@ -92,6 +134,10 @@ impl Notes {
     ) -> bool {
         // A connection that replaces one from another address is new.
         if caller.is_anywhere() && inquired.ranking.is_some() {
+            return true;
+        }
+        if let Some(overtime) = inquired.overtime.as_mut().filter(|_| inquired.patient_until <= now) {
+            overtime.is_over = true;
             return true;
         }
         self.rankings.follow(ranking, now);
@@ -126,7 +172,17 @@ impl Notes {
         lacking
             .into_iter()
             .for_each(|to| self.send(number, to, NoteMessage::Ask { number, caller, slot }, now));
-        unmet.is_empty() || now >= self.rounds[&number].began + QUORUM_WITHIN
+        let since = self.rounds[&number].began;
+        let has_failed = !unmet.is_empty() && now >= since + QUORUM_WITHIN;
+        // A transaction waits for the members that carry a local gateway's letters, as any write waits for members.
+        let is_worth_a_new_round = has_failed && self.is_local()
+            || unmet.is_empty() && self.has_outwaited_a_guest((caller, slot), inquired, number, now);
+        if is_worth_a_new_round && now < inquired.patient_until {
+            inquired.overtime.get_or_insert(Overtime { since, is_over: false });
+            self.rounds.remove(&number);
+            return false;
+        }
+        unmet.is_empty() || has_failed
     }
 
     /// Due as that transaction starts. Finds the watches that were lost, or are at a gateway that no longer answers.
@@ -135,7 +191,7 @@ impl Notes {
         caller: Caller,
         attempt: &Attempt,
         inquired: &mut Inquired,
-        Findings { suspects, states, unanswered_since }: &mut Findings,
+        Findings { suspects, states, unanswered_since, first_failed_at }: &mut Findings,
         now: Time,
     ) {
         let Some((round, _)) = inquired.round.take() else { return };
@@ -143,9 +199,11 @@ impl Notes {
             .rounds
             .remove(&round)
             .unwrap_or(Round { subject: Some((caller, attempt.slot)), ..Round::default() });
-        if !self.unmet_quorums(caller, inquired, &round).is_empty() {
-            *unanswered_since = Some(round.began).max(*unanswered_since);
+        let overtime = inquired.overtime.take();
+        if overtime.is_some_and(|it| it.is_over) || !self.unmet_quorums(caller, inquired, &round).is_empty() {
+            *unanswered_since = Some(overtime.map_or(round.began, |it| it.since)).max(*unanswered_since);
         }
+        *first_failed_at = overtime.map(|it| it.since + QUORUM_WITHIN).max(*first_failed_at);
         inquired.ranking = Some(self.ranking_number);
         let Round { asked, answered, mut losses, mut left_keys, .. } = round;
         let suspect = |id, watches, may_have_run| Suspect {

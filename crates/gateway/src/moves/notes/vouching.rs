@@ -54,6 +54,8 @@ pub(super) struct RollCall {
     until: Time,
     /// While another process has some of the connections, it waits for this reading of that one's notes.
     reading: u64,
+    /// A local gateway's successor has another address, so an asker that learns of its note can ask it too.
+    awaits_a_receipt: bool,
     /// `None` before the first poll. Later ones leave out the connections that have ended since, or it might never end.
     doubted: Option<Vec<Watch>>,
 }
@@ -100,7 +102,15 @@ impl Notes {
             }
             self.rounds.entry(number).and_modify(|round| round.awaits_a_roll_call = true);
         }
-        self.roll_calls.push(RollCall { asker, number, subject, until, reading, doubted: None });
+        self.roll_calls.push(RollCall {
+            asker,
+            number,
+            subject,
+            until,
+            reading,
+            awaits_a_receipt: false,
+            doubted: None,
+        });
         self.due = Some(now);
     }
 
@@ -116,8 +126,15 @@ impl Notes {
                 .take()
                 .unwrap_or_else(|| polled.entry(call.subject).or_insert_with(poll).clone());
             doubted.retain(|watch| !call.asker.owns(watch) && watch.is_in_doubt());
+            let awaits_a_receipt = self.is_local()
+                && matches!(call.asker, Asker::Gateway(_))
+                && self.awaits_a_receipt(call.subject, now);
+            // The answer must name the successor's note, which was saved before the receipt was given.
+            if std::mem::replace(&mut call.awaits_a_receipt, awaits_a_receipt) && !awaits_a_receipt {
+                call.reading = self.division.ask_for_a_reading();
+            }
             let has_read = self.division.has_read(call.reading);
-            if now < call.until && !(has_read && doubted.is_empty()) {
+            if now < call.until && (awaits_a_receipt || !has_read || !doubted.is_empty()) {
                 self.roll_calls.push(RollCall { doubted: Some(doubted), ..call });
                 continue;
             }

@@ -110,6 +110,14 @@ fn a_local_gateway_needs_its_own_disk_and_takes_no_silence_for_an_earlier_releas
 }
 
 #[test]
+fn a_local_gateway_that_is_told_of_no_holders_is_not_its_own() {
+    let (mut cluster, guest) = (Cluster::with_guests(), GUESTS[0]);
+    let _watch = cluster.watch(guest, 7);
+    cluster.start_guest(guest, Some(Ranking::default()));
+    assert!(cluster.refuses(guest, Some(7), &mut Line::default()) && !cluster.takes_a_watch(guest));
+}
+
+#[test]
 fn after_a_rollback_of_its_members_a_local_gateway_keeps_its_notes_to_itself() {
     let (mut cluster, guest) = (Cluster::with_guests(), GUESTS[0]);
     let _watch = cluster.watch(guest, 9);
@@ -117,6 +125,23 @@ fn after_a_rollback_of_its_members_a_local_gateway_keeps_its_notes_to_itself() {
     cluster.running.get_mut(&guest).unwrap().set_holders(None, cluster.now);
     cluster.lose(guest, CUT);
     assert_eq!([7, 8].map(|slot| cluster.refuses(guest, Some(slot), &mut Line::default())), [true, false]);
+}
+
+#[test]
+fn after_a_rollback_a_local_gateway_believes_its_own_files_and_no_old_answer() {
+    let (mut cluster, guest) = (Cluster::with_guests(), GUESTS[0]);
+    let (_lost, finished) = (cluster.watch(guest, 9), cluster.watch(0, 7));
+    let author = cluster.notes(guest).me;
+    cluster.start_guest(guest, Some(ranking(0..GATEWAYS)));
+    let (saved, now) = (cluster.disks[&author].clone(), cluster.now);
+    cluster.notes(guest).load(author, saved, now);
+    assert!(!cluster.refuses(guest, Some(7), &mut Line::default()));
+    drop(finished);
+    cluster.wait(1);
+    cluster.offices.clear();
+    cluster.running.get_mut(&guest).unwrap().set_holders(None, cluster.now);
+    let attempts = [7, 9].map(|slot| Attempt { callers: callers(1), slot: Some(slot), ..cluster.attempt() });
+    assert_eq!(attempts.map(|it| cluster.stops(guest, it, &mut Line::default())), [false, true]);
 }
 
 #[test]
@@ -135,6 +160,85 @@ fn a_watch_whose_letters_were_lost_is_noted_as_soon_as_there_is_another_way() {
         }
         (0..10).for_each(|_| cluster.step());
         assert!(noted.is_spread());
+    }
+}
+
+/// A first transaction at a local gateway whose members return after so long. Returns how long its answer takes.
+fn through_an_outage(cluster: &mut Cluster, outage: Duration) -> (Duration, Option<Refusal>) {
+    let (attempt, began, mut line) = (cluster.attempt(), cluster.now, Line::default());
+    let mut offices = Some(std::mem::take(&mut cluster.offices));
+    line.1[1].be_patient_until(began + Duration::from_millis(4200));
+    loop {
+        let (moves, now) = (cluster.running.get_mut(&GUESTS[0]).unwrap(), cluster.now);
+        if let Some(offices) = offices.take_if(|_| now >= began + outage) {
+            moves.notes.resend(now);
+            cluster.offices = offices;
+        }
+        if moves.has_inquired((attempt.callers, attempt.slot), (&mut line.1, &Weak::new()), now) {
+            let verdict = moves.check_for_lost_watches(&attempt, (&mut line.0, &mut line.1), now);
+            return (now - began, verdict.err());
+        }
+        cluster.step();
+    }
+}
+
+#[test]
+fn a_first_transaction_waits_for_members_as_long_as_its_client_does_and_misses_no_loss() {
+    for (outage, is_lost) in (0..45).flat_map(|it| [false, true].map(|is_lost| (100 * it, is_lost))) {
+        let mut cluster = Cluster::with_guests();
+        let _watch = cluster.watch(GUESTS[1], 7);
+        if is_lost {
+            cluster.running.remove(&GUESTS[1]);
+        }
+        let (wait, refusal) = through_an_outage(&mut cluster, Duration::from_millis(outage));
+        assert_eq!(refusal.is_some(), is_lost || outage >= 4200, "{outage}");
+        let life = if let Some(Refusal::MayHaveRun(life)) = refusal { life } else { Duration::ZERO };
+        assert!(wait <= Duration::from_millis(4200) && wait + life < Duration::from_secs(5), "{outage}");
+    }
+}
+
+#[test]
+fn an_inquiry_follows_a_watch_to_a_local_gateways_successor() {
+    const SUCCESSOR: usize = 12;
+    for (is_cut, ends_at_once) in [false, true].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut cluster, mut line, old) = (Cluster::with_guests(), Line::default(), GUESTS[0]);
+        let (watch, now) = (cluster.watch(old, 7), cluster.now);
+        cluster.running.get_mut(&old).unwrap().set_divided(true);
+        cluster.notes(old).expect_receipts(true);
+        let receipt = cluster.notes(old).pass_on(callers(0), [7].into(), now).unwrap();
+        drop(watch);
+        let attempt = Attempt { callers: callers(1), ..cluster.attempt() };
+        line.1[1].be_patient_until(now + Duration::from_millis(1500));
+        let mut has_inquired = |cluster: &mut Cluster| {
+            cluster.step();
+            let (now, saved) = (cluster.now, Vec::from_iter(cluster.disks.clone()));
+            if let Some(moves) = cluster.running.get_mut(&old)
+                && let Some(reading) = moves.notes.begin_exchange(now).reading
+            {
+                moves.notes.end_reading(reading, saved, now);
+            }
+            let moves = cluster.running.get_mut(&0).unwrap();
+            moves.has_inquired((attempt.callers, attempt.slot), (&mut line.1, &Weak::new()), now)
+        };
+        assert!((0..10).all(|_| !has_inquired(&mut cluster)));
+
+        let mut successor = Moves::local(address(0), TokenId(old as u64), 99, Features::default());
+        successor.set_holders(Some(ranking(0..GATEWAYS)), cluster.now);
+        cluster.running.insert(SUCCESSOR, successor);
+        let _watch = cluster.watch(SUCCESSOR, 7);
+        let now = cluster.now;
+        if is_cut {
+            cluster.notes(SUCCESSOR).add_lost(callers(0), 7, CUT, now);
+        }
+        cluster.notes(old).note_receipts(vec![receipt], now);
+        if ends_at_once {
+            cluster.step();
+            cluster.running.remove(&old);
+        }
+        while !has_inquired(&mut cluster) {}
+        let (now, moves) = (cluster.now, cluster.running.get_mut(&0).unwrap());
+        let verdict = moves.check_for_lost_watches(&attempt, (&mut line.0, &mut line.1), now);
+        assert_eq!(verdict.is_err(), is_cut, "{ends_at_once}");
     }
 }
 
