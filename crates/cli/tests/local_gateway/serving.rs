@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpListener;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ebb_check::history::Recorder;
@@ -143,22 +143,20 @@ fn it_serves_without_the_orchestrator_after_its_own_restart_and_that_of_every_me
     assert_eq!(call(&mut machine.log_in("default", &url).unwrap(), "INCR first"), Value::Integer(2));
 }
 
-#[test]
-fn an_upgrade_keeps_its_connections_and_its_process_and_a_broken_program_changes_nothing() {
-    let ebb = Ebb::with_three_members(3);
-    // A new cluster's primaries may still be moving, and a change of primary ends a watch.
-    eventually("each member to lead one shard", || {
-        let shards = ebb.list("shards db");
-        (BTreeSet::from_iter(shards.iter().map(|shard| text(&shard["primary"]))).len() == 3).then_some(())
-    });
-    let (url, mut machine) = (ebb.endpoint("db"), Machine::serving(&ebb, "app", "default"));
+/// Opens a watched transaction at a new gateway, upgrades that, and returns the reply to `EXEC`.
+fn execute_after_upgrades(ebb: &Ebb, name: &str) -> Value {
+    let (url, mut machine) = (ebb.endpoint("db"), Machine::serving(ebb, name, "default"));
     let (mut watcher, pid) = (machine.log_in("default", &url).unwrap(), machine.process().id() as i32);
-    for line in ["WATCH watched", "MULTI", "INCR watched"] {
-        call(&mut watcher, line);
-    }
+    // A `WATCH` fails if the holders are slow to save its note, and that would abort the transaction.
+    eventually("the watch", || {
+        call(&mut watcher, "UNWATCH");
+        (call(&mut watcher, &format!("WATCH {name}-watched")) == Value::Status("OK".into())).then_some(())
+    });
+    call(&mut watcher, "MULTI");
+    assert_eq!(call(&mut watcher, &format!("INCR {name}-watched")), Value::Status("QUEUED".into()));
     let copy = machine.file("copy");
     fs::copy(BINARY, &copy).unwrap();
-    count_through(machine.log_in("default", &url).unwrap(), "count", || {
+    count_through(machine.log_in("default", &url).unwrap(), &format!("{name}-count"), || {
         let upgrade_to = |machine: &Machine, program: &std::path::Path| {
             fs::remove_file(machine.file("ebb"))
                 .and_then(|()| symlink(program, machine.file("ebb")))
@@ -176,9 +174,31 @@ fn an_upgrade_keeps_its_connections_and_its_process_and_a_broken_program_changes
             );
         }
     });
-    assert_eq!(call(&mut watcher, "EXEC"), Value::Array(vec![Value::Integer(1)]));
+    let executed = call(&mut watcher, "EXEC");
     signal(pid, Signal::TERM);
     assert!(machine.process().wait().unwrap().success());
+    executed
+}
+
+#[test]
+fn an_upgrade_keeps_its_connections_and_its_process_and_a_broken_program_changes_nothing() {
+    let ebb = Ebb::with_three_members(3);
+    let epochs = || ebb.list("shards db").iter().map(|shard| number(&shard["epoch"])).sum::<u64>();
+    eventually("each member to lead one shard", || {
+        let shards = ebb.list("shards db");
+        (BTreeSet::from_iter(shards.iter().map(|shard| text(&shard["primary"]))).len() == 3).then_some(())
+    });
+    // A stalled member loses its shard, which ends a watch. Nothing else excuses an abort, and one transaction must run.
+    let has_run = (0..5).any(|round| {
+        let (before, executed) = (epochs(), execute_after_upgrades(&ebb, &format!("app{round}")));
+        if executed == Value::Null {
+            eventually("a new epoch that explains the abort", || (epochs() > before).then_some(()));
+            return false;
+        }
+        assert_eq!(executed, Value::Array(vec![Value::Integer(1)]));
+        true
+    });
+    assert!(has_run);
 }
 
 #[test]
@@ -219,8 +239,11 @@ fn an_upgrade_to_a_narrower_token_ends_the_connections_of_its_other_users() {
     let mut machine = Machine::serving(&ebb, "old", "default,shop");
     let mut ended = machine.log_in("shop", &shop).unwrap();
     let mut kept = machine.log_in("default", &ebb.endpoint("db")).unwrap();
-    let token = ebb.ok("token create new --role gateway --cluster db --user default");
-    fs::write(machine.file("token"), token).unwrap();
+    // Another gateway first shows that the members know the new token.
+    let other = Machine::serving(&ebb, "new", "default");
+    let mut probe = other.log_in("default", &ebb.endpoint("db")).unwrap();
+    eventually("the new token to work", || (call(&mut probe, "GET count") == Value::Null).then_some(()));
+    fs::copy(other.file("token"), machine.file("token")).unwrap();
     // The users' version is then the same in both programs, so it can't be what ends the connection.
     assert_eq!(call(&mut ended, "INCR count"), Value::Integer(1));
     signal(machine.process().id() as i32, Signal::USR2);
@@ -233,11 +256,14 @@ fn an_upgrade_to_a_narrower_token_ends_the_connections_of_its_other_users() {
 fn a_stop_during_an_upgrade_is_obeyed() {
     let ebb = Ebb::with_three_members(4);
     let mut machine = Machine::serving(&ebb, "app", "default");
-    let pid = machine.process().id() as i32;
-    signal(pid, Signal::USR2);
-    machine.await_log("starting the new program", 1);
-    signal(pid, Signal::TERM);
+    // The stand-in sends the stop before it becomes the real program, so the upgrade can't have ended by then.
+    let script = format!("#!/bin/sh\nkill -TERM $PPID\nln -sf '{BINARY}' \"$0\"\nexec \"$0\" \"$@\"\n");
+    fs::remove_file(machine.file("ebb")).unwrap();
+    fs::write(machine.file("ebb"), script).unwrap();
+    fs::set_permissions(machine.file("ebb"), fs::Permissions::from_mode(0o755)).unwrap();
+    signal(machine.process().id() as i32, Signal::USR2);
     assert!(eventually("it to stop", || machine.process().try_wait().unwrap()).success());
+    assert!(machine.log().contains("connections on in"), "the upgrade never passed its clients on");
 }
 
 #[test]

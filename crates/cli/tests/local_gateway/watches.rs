@@ -34,7 +34,9 @@ fn a_watch_that_dies_with_one_stops_a_transaction_on_its_slot_at_any_other_gatew
         eventually("a transaction on another slot", || {
             matches!(transaction(&mut connect(), "other"), Value::Array(_)).then_some(())
         });
+        // Only a gateway's first try is sure to be refused, however late it comes. Slow holders get the same refusal.
         let reply = transaction(&mut connect(), "watched");
         assert!(format!("{reply:?}").contains("may have left a watch"), "{reply:?}");
     }
+    assert_eq!(call(&mut at_the_second(), "GET watched"), Value::Null);
 }

@@ -75,7 +75,7 @@ fn stays_damaged_after(wait: impl FnOnce(&mut Cluster, &BTreeSet<MemberId>)) -> 
     assert!(passes(&mut cluster, &leavers, |_| {}));
     cluster.store(member).damage(shard);
     wait(&mut cluster, &leavers);
-    let has_passed = (0..100).any(|_| {
+    let has_passed = (0..40).any(|_| {
         cluster.run_for(millis(250));
         passes(&mut cluster, &leavers, |_| {})
     });

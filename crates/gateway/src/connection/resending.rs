@@ -391,6 +391,11 @@ mod tests {
     }
 
     #[test]
+    fn a_short_part_among_long_ones_makes_none_of_them_forgotten() {
+        assert_eq!(remembered([(6000, 0, 1), (6000, 0, 2), (100, 0, 3), (6000, 1, 4)]), [1, 2, 3, 4]);
+    }
+
+    #[test]
     fn the_latest_short_parts_are_remembered_too_but_a_loop_pays_for_only_two() {
         assert_eq!(remembered((0..20).map(|write| (100, 0, write))), Vec::from_iter(11..20));
         assert_eq!(remembered([(100, 0, 7); 4]), [7; 4]);

@@ -122,14 +122,14 @@ impl Story {
         let (member, volume) = volumes.into_iter().choose(&mut self.random).expect("there are members");
         let (mut flags, mut spec) = (self.draw_limits(0.6), cluster.spec);
         let members = Some(self.pick(&[3, 5, 6, 7, 8, 9, 12]));
-        let retire_too =
-            (members != Some(spec.members) && self.random.random_bool(0.2)).then_some(Retirement::Auto);
+        let retire_too = self.random.random_bool(0.2).then_some(Retirement::Auto);
+        let is_a_change = members != Some(spec.members) || retire_too.is_some();
         let resize = each(Action::Scale(Resize { members, retire: retire_too, ..Resize::default() }));
         let rollouts = self.model.core.objects().rollouts.values();
         let rollout = rollouts.filter(|it| it.is_open()).map(|it| it.name().to_owned()).next();
         let apply = |spec| Command::Apply { manifests: vec![Manifest::new(NAME, spec)], if_generation: None };
         let (command, kind) = match self.random.random_range(0..19) {
-            0..4 if members == Some(spec.members) => (resize, Kind::OnlyLimits),
+            0..4 if !is_a_change => (resize, Kind::OnlyLimits),
             0..4 => (resize, Kind::Change),
             4 | 5 => (retire(&[volume.host], false), Kind::Change),
             6 => (label(vec![volume.host], false), Kind::Change),
@@ -187,7 +187,8 @@ impl Story {
         };
         self.replaced.extend(replaced.iter().filter_map(|name| Some(split_member_name(name)?.1)));
         // A rollout's flags reach the cluster only in its turn.
-        let awaits_a_turn = self.model.core.objects().step_of(NAME).is_some();
+        let awaits_a_turn =
+            self.model.core.objects().step_of(NAME).is_some_and(|(it, _)| !it.limits.is_empty());
         let had_flags = self.has_had_flags && (before.requests.origin.is_some() || awaits_a_turn);
         self.has_had_flags = had_flags || !flags.is_empty();
         let after = self.model.snapshot().cluster;

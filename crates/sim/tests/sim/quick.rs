@@ -160,7 +160,6 @@ fn a_given_up_member_that_splits_as_it_wakes_commits_nothing_anew() {
 }
 
 #[test]
-#[ignore = "an open bug: docs/known-issues.md"]
 fn a_drain_ends_after_a_recovery_that_finds_two_members_due_to_rest() {
     assert_eq!(ebb_sim::run(1799760294).err(), None);
 }

@@ -153,6 +153,24 @@ fn a_full_shard_refuses_only_the_writes_that_make_a_value_larger() {
 }
 
 #[test]
+fn a_full_shard_refuses_to_add_to_a_hash_or_a_set_and_removes_from_each() {
+    for (fills, grows, shrinks) in [
+        ("hset key a 1 b 2", "hset key c 3", "hdel key a"),
+        ("sadd key a b", "sadd key c", "srem key a"),
+        ("zadd key 1 a 2 b", "zadd key 3 c", "zrem key a"),
+    ] {
+        let mut cluster = Cluster::new();
+        assert_eq!(cluster.ask(script(fills)), done());
+        cluster.set_room(Room::None);
+        let logged = cluster.last_index(0);
+        assert_eq!(cluster.ask(script(grows)), [Verdict::NoRoom], "{grows}");
+        assert_eq!(cluster.last_index(0), logged, "{grows}");
+        assert_eq!(cluster.ask(script(shrinks)), done(), "{shrinks}");
+        assert_eq!(cluster.last_index(0), logged + 1, "{shrinks}");
+    }
+}
+
+#[test]
 fn a_slot_of_an_outsized_shard_is_charged_what_it_adds() {
     let mut cluster = Cluster::new();
     cluster.ask(set("{k}", 30 << 10));
