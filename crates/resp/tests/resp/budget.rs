@@ -95,9 +95,9 @@ fn no_estimate_of_a_commands_work_uses_up_a_scripts_steps() {
 #[test]
 fn an_unnamed_key_counts_once_for_a_request() {
     let mut connection = Connection::logged_in();
-    assert!(
-        repeat(&mut connection, "EVAL \"return redis.call('incr', '{k}log')\" 1 k", 1001).ends_with(":1001")
-    );
+    // Together they pass the limit of 1,000. A thousand scripts would come much nearer to their limit on time.
+    let source = "local sum = 0 for i = 1, 501 do sum = sum + redis.call('incr', '{k}' .. i) end return sum";
+    assert_eq!(repeat(&mut connection, &format!("EVAL \"{source}\" 1 k"), 2), "*2 :501 :1002");
 }
 
 #[test]

@@ -18,9 +18,18 @@ const VALUE_BYTES: usize = 64 << 10;
 const SHARDS: u16 = 8;
 const KEYS: u16 = 10 * SHARDS;
 
+/// Other threads write, rename and remove files during a listing, so only two equal ones show the disk at one instant.
 fn used(home: &Home) -> u64 {
-    let files = std::fs::read_dir(home.data()).unwrap().flatten();
-    files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
+    let list = || {
+        let files = std::fs::read_dir(home.data()).unwrap().flatten();
+        Vec::from_iter(files.map(|file| (file.file_name(), file.metadata().ok().map(|it| it.len()))))
+    };
+    loop {
+        let files = list();
+        if files == list() {
+            return files.iter().filter_map(|(_, bytes)| *bytes).sum();
+        }
+    }
 }
 
 fn shard_of(key: u16) -> ShardId {
@@ -42,6 +51,7 @@ fn flush_all(running: &mut Running) {
     for shard in (0..SHARDS).map(ShardId) {
         running.flush(shard, running.store.state(shard).committed);
     }
+    running.until(|store| !(0..SHARDS).any(|shard| store.is_flushing(ShardId(shard))));
 }
 
 /// The store's own timer stands for the heartbeats and requests that would ask again.
@@ -134,11 +144,17 @@ fn a_store_that_starts_with_no_free_byte_gives_up_its_mirrors_and_frees_itself()
 
     let (size, mirrors) = (used(&home), home.files("mirror"));
     let mut running = home.open(LIMITS);
-    running.store.set_disk_size(size);
     (0..SHARDS).for_each(|shard| running.store.hold_log(ShardId(shard), false));
+    // A start removes files in the background, so only this size is sure to leave no byte free.
+    running.store.set_disk_size(1);
     assert!(!running.store.has_room(ShardId(0), VALUE_BYTES, Taker::OverdueFollower));
-    running.eventually(|| used(&home) < u64::from(KEYS) * VALUE_BYTES as u64 + RESERVE / 2);
-    assert!(!mirrors.is_empty() && mirrors.iter().all(|mirror| !mirror.exists()));
+    running.store.set_disk_size(size);
+    assert!(!mirrors.is_empty());
+    // Files are removed in no fixed order.
+    running.eventually(|| {
+        used(&home) < u64::from(KEYS) * VALUE_BYTES as u64 + RESERVE / 2
+            && mirrors.iter().all(|mirror| !mirror.exists())
+    });
     for (key, value) in (0..KEYS).zip(values) {
         assert!(
             running.store.value(shard_of(key), key.to_string().as_bytes()).unwrap() == Some(value.into())
@@ -150,6 +166,8 @@ fn a_store_that_starts_with_no_free_byte_gives_up_its_mirrors_and_frees_itself()
 fn a_flush_waits_while_it_would_log_far_more_again_than_it_frees() {
     let home = Home::in_memory();
     let mut running = home.open(Limits { segment_bytes: 64 << 20, ..LIMITS });
+    // A shortage would start flushes, so what others do to the real disk mustn't count.
+    running.store.set_disk_size(1 << 30);
     // After the first sweep, the next waits for half of the window.
     (0..KEYS).for_each(|key| _ = write(&mut running, key));
     flush_all(&mut running);
