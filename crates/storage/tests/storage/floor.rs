@@ -97,7 +97,7 @@ fn a_primary_stops_before_a_follower_and_both_leave_room_to_flush_what_they_took
     let home = Home::in_memory();
     let (mut running, size) = full(&home);
     let (shard, store) = (shard_of(0), &mut running.store);
-    let mut taken = [0, 0];
+    let (mut taken, free) = ([0, 0], store.free_bytes());
     for (taker, taken) in [Taker::Primary, Taker::Follower].into_iter().zip(&mut taken) {
         while *taken < 1000 && store.has_room(shard, VALUE_BYTES, taker) {
             let index = store.state(shard).log.last().index + 1;
@@ -105,9 +105,12 @@ fn a_primary_stops_before_a_follower_and_both_leave_room_to_flush_what_they_took
             *taken += 1;
         }
     }
-    running.sync();
     let unflushed = (taken[0] + taken[1]) * VALUE_BYTES as u64;
-    assert!(taken[0] > 0 && taken[1] > 0 && used(&home) + unflushed < size, "{taken:?}");
+    // Each value goes to the log, to its mirror and to a table.
+    assert!(taken[0] > 0 && taken[1] > 0 && 3 * unflushed < free, "{taken:?} {free}");
+    running.sync();
+    // A sweep may have logged the uncommitted entries again, and their first segment goes only afterwards.
+    running.eventually(|| used(&home) + unflushed < size);
     running.store.commit(shard, u64::MAX);
     wait_for_room(&mut running, 0, Taker::Primary);
 }
