@@ -38,9 +38,40 @@ fn count_through(mut connection: Connection, key: &str, during: impl FnOnce()) {
     });
 }
 
+/// A new cluster's primaries may still be moving, and a change of primary ends a watch.
+fn with_settled_primaries() -> Ebb {
+    let ebb = Ebb::with_three_members(3);
+    eventually("each member to lead one shard", || {
+        let shards = ebb.list("shards db");
+        (BTreeSet::from_iter(shards.iter().map(|shard| text(&shard["primary"]))).len() == 3).then_some(())
+    });
+    ebb
+}
+
+/// A `WATCH` fails if the holders are slow to save its note, and that would abort the transaction.
+fn watch(connection: &mut Connection, key: &str) {
+    eventually("the watch", || {
+        call(connection, "UNWATCH");
+        (call(connection, &format!("WATCH {key}")) == Value::Status("OK".into())).then_some(())
+    });
+}
+
+/// The reply to a watched transaction that nobody disturbs. A stalled member loses its shard, and only that excuses an abort.
+fn in_one_epoch(ebb: &Ebb, mut transaction: impl FnMut(usize) -> Value) -> Value {
+    let epochs = || ebb.list("shards db").iter().map(|shard| number(&shard["epoch"])).sum::<u64>();
+    for round in 0..5 {
+        let (before, executed) = (epochs(), transaction(round));
+        if executed != Value::Null {
+            return executed;
+        }
+        eventually("a new epoch that explains the abort", || (epochs() > before).then_some(()));
+    }
+    panic!("every transaction met a new epoch")
+}
+
 #[test]
 fn it_serves_every_kind_of_command_and_is_seen_by_the_operators() {
-    let ebb = Ebb::with_three_members(4);
+    let ebb = with_settled_primaries();
     let (url, machine) = (ebb.endpoint("db"), Machine::serving(&ebb, "app", "default"));
     let [mut one, mut other] = [(); 2].map(|()| machine.log_in("default", &url).unwrap());
     let mut at_a_host = crate::support::log_in_as_proxy(&url);
@@ -56,13 +87,16 @@ fn it_serves_every_kind_of_command_and_is_seen_by_the_operators() {
     for connection in [&mut one, &mut at_a_host, &mut other] {
         assert_eq!(call(connection, "ONCE k0 token INCR k0"), Value::Integer(2));
     }
-    for disturber in [Some(&mut other), Some(&mut at_a_host), None] {
-        let is_disturbed = disturber.is_some();
-        call(&mut one, "WATCH k1");
+    let mut increment = |disturber: Option<&mut Connection>| {
+        watch(&mut one, "k1");
         disturber.map(|connection| call(connection, "INCR k1"));
         let [.., executed] = ["MULTI", "INCR k1", "EXEC"].map(|line| call(&mut one, line));
-        assert_eq!(executed == Value::Array(vec![Value::Integer(4)]), !is_disturbed, "{executed:?}");
+        executed
+    };
+    for disturber in [&mut other, &mut at_a_host] {
+        assert!(!matches!(increment(Some(disturber)), Value::Array(_)));
     }
+    assert_eq!(in_one_epoch(&ebb, |_| increment(None)), Value::Array(vec![Value::Integer(4)]));
     let Value::Bulk(nodes) = call(&mut one, "CLUSTER NODES") else { panic!("there is no map") };
     let nodes = String::from_utf8_lossy(&nodes);
     assert!(
@@ -147,11 +181,7 @@ fn it_serves_without_the_orchestrator_after_its_own_restart_and_that_of_every_me
 fn execute_after_upgrades(ebb: &Ebb, name: &str) -> Value {
     let (url, mut machine) = (ebb.endpoint("db"), Machine::serving(ebb, name, "default"));
     let (mut watcher, pid) = (machine.log_in("default", &url).unwrap(), machine.process().id() as i32);
-    // A `WATCH` fails if the holders are slow to save its note, and that would abort the transaction.
-    eventually("the watch", || {
-        call(&mut watcher, "UNWATCH");
-        (call(&mut watcher, &format!("WATCH {name}-watched")) == Value::Status("OK".into())).then_some(())
-    });
+    watch(&mut watcher, &format!("{name}-watched"));
     call(&mut watcher, "MULTI");
     assert_eq!(call(&mut watcher, &format!("INCR {name}-watched")), Value::Status("QUEUED".into()));
     let copy = machine.file("copy");
@@ -182,23 +212,9 @@ fn execute_after_upgrades(ebb: &Ebb, name: &str) -> Value {
 
 #[test]
 fn an_upgrade_keeps_its_connections_and_its_process_and_a_broken_program_changes_nothing() {
-    let ebb = Ebb::with_three_members(3);
-    let epochs = || ebb.list("shards db").iter().map(|shard| number(&shard["epoch"])).sum::<u64>();
-    eventually("each member to lead one shard", || {
-        let shards = ebb.list("shards db");
-        (BTreeSet::from_iter(shards.iter().map(|shard| text(&shard["primary"]))).len() == 3).then_some(())
-    });
-    // A stalled member loses its shard, which ends a watch. Nothing else excuses an abort, and one transaction must run.
-    let has_run = (0..5).any(|round| {
-        let (before, executed) = (epochs(), execute_after_upgrades(&ebb, &format!("app{round}")));
-        if executed == Value::Null {
-            eventually("a new epoch that explains the abort", || (epochs() > before).then_some(()));
-            return false;
-        }
-        assert_eq!(executed, Value::Array(vec![Value::Integer(1)]));
-        true
-    });
-    assert!(has_run);
+    let ebb = with_settled_primaries();
+    let executed = in_one_epoch(&ebb, |round| execute_after_upgrades(&ebb, &format!("app{round}")));
+    assert_eq!(executed, Value::Array(vec![Value::Integer(1)]));
 }
 
 #[test]
