@@ -231,6 +231,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Which regression scripts run, and where](scripts-that-run.md)
 - [Each test has loopback addresses of its own](test-addresses.md)
 - [Tests that were loosened or changed](loosened-tests.md)
+- [A second reading of the tests that changed for 0.6.1](second-reading-of-0.6.1.md)
 - [A newcomer's trial](a-newcomers-trial.md)
 - [Trying 0.6.0's conversion, creation, storage and headroom](trying-0.6.0-on-old-data.md)
 - [Trying 0.6.0's fixes for clients](trying-the-clients-fixes.md)

@@ -13,3 +13,7 @@ Then we ran the old test 50 times, and printed the epochs. Shards had changed th
 **Not chosen.** `converged` could wait for the primaries. But they may move at any time, so a client has to retry anyway.
 
 **Cost.** None to the product.
+
+**The same in the local gateway's tests.** Two of them each failed once, with nil from `EXEC`. Of 200 fresh clusters, 32% moved a primary just after they had converged.
+One transaction aborted after a `WATCH` that was answered `OK`, and its key's shard had gone to a second epoch. Both tests now wait for the primaries too. A stalled member can still lose its shard,
+so they start again after an abort if an epoch has changed, and fail if none has.
