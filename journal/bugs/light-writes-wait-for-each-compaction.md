@@ -18,4 +18,5 @@ Skipping the compactions that can't reach the floor would leave the stall on dis
 On a full shard, writes under the lower floor still wait for a whole compaction.
 
 **The tests.** `light_writes_pass_the_upper_floor_but_not_the_lower_and_heavy_ones_pass_neither`, and `regressions/outage/small_writes_wait_for_each_compaction.py`,
-whose longest wait is now 0.1 s.
+whose longest wait is now 0.1 s. That script first forbade `OOM` too, and then failed in 1 run of 2. The demand moved to
+[a script of its own](compaction-makes-a-disk-look-full.md), which 0.6.0 fails as well.

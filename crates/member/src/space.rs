@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use ebb_protocol::ShardId;
 use ebb_protocol::capacity::{Account, DiskSpace, Purpose, Shortage};
 use ebb_protocol::launch::MemberLaunch;
-use ebb_storage::{Owner, SpaceMeter};
+use ebb_storage::{Neighbors, Owner, SpaceMeter};
 
 pub struct Space {
     account: Mutex<Account>,
@@ -51,6 +51,11 @@ impl Space {
     pub fn measure(&self) -> DiskSpace {
         let account = self.account();
         self.meter.publish(self.owner, account.usage())
+    }
+
+    /// As of the last measurement.
+    pub fn neighbors(&self) -> Neighbors {
+        self.meter.neighbors()
     }
 
     /// Whether a member of another cluster runs on the disk.

@@ -95,7 +95,16 @@ struct Reading {
     place: usize,
     id: u32,
     others: Usage,
+    neighbors: Neighbors,
     good_until: u64,
+}
+
+/// The other members that run on a member's disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Neighbors {
+    pub count: u64,
+    /// How many come before it, in an order that all agree on.
+    pub ahead: u64,
 }
 
 impl SpaceMeter {
@@ -120,6 +129,11 @@ impl SpaceMeter {
     /// The sum of all the shares on the disk.
     pub fn waiting_logs(&self) -> f64 {
         self.log_shares.load(Relaxed) as f64 / WHOLE_SHARE
+    }
+
+    /// As of the last [`Self::publish`].
+    pub fn neighbors(&self) -> Neighbors {
+        self.last_reading.lock().expect("a panic ends the process").map(|it| it.neighbors).unwrap_or_default()
     }
 
     /// The disk, and what each running member takes up on it.
@@ -155,9 +169,13 @@ impl SpaceMeter {
                 continue;
             }
             let others = members.iter().filter(|(it, _)| *it != owner).map(|(_, usage)| *usage).sum();
+            let neighbors = Neighbors {
+                count: members.iter().filter(|(it, _)| *it != owner).count() as u64,
+                ahead: members.iter().take_while(|(it, _)| *it != owner).count() as u64,
+            };
             let good_until = now_millis() + members.len() as u64 * MILLIS_PER_MEMBER;
             *self.last_reading.lock().expect("a panic ends the process") =
-                Some(Reading { place, id: disk.id, others, good_until });
+                Some(Reading { place, id: disk.id, others, neighbors, good_until });
             return Ok(DiskSpace { usage: [others, usage].into_iter().sum(), ..disk });
         }
     }

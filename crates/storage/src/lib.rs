@@ -25,7 +25,7 @@ pub use disk::{
     Admission, CopySocket, DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options,
     Stamper, Unlimited, check_format, origin_of, read_folder, set_disk_rates, take_disk_use, unshare,
 };
-pub use disk_usage::{DISK_USAGE_FILE, Owner, SpaceMeter};
+pub use disk_usage::{DISK_USAGE_FILE, Neighbors, Owner, SpaceMeter};
 pub use high_water::HighWaterMark;
 pub use memory::{MemoryCopy, MemoryDisk, MemoryStore};
 pub use pools::caches_reads;

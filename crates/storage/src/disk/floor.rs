@@ -10,9 +10,12 @@
 //! Light writes need only the lower floor too, since a wait would last for a whole compaction.
 //!
 //! Once nothing is left to free, waiting gains nothing, and a few values at a time pass the floor.
+//!
+//! Members that share a disk can't see what the others owe. So on a full shard each counts its writes once for every member,
+//! and they pass the floor in turns.
 
 use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use ebb_protocol::ShardId;
 use ebb_protocol::store::{SMALL_WRITE_BYTES, Taker};
@@ -20,6 +23,7 @@ use ebb_protocol::store::{SMALL_WRITE_BYTES, Taker};
 use super::DiskStore;
 use super::jobs::Lane;
 use super::volume::Kind;
+use crate::Neighbors;
 
 /// A value is written to the log, to its mirror and to a table.
 const TIMES_WRITTEN: u64 = 3;
@@ -31,6 +35,8 @@ const LOOK_GAP: Duration = Duration::from_millis(10);
 const LIGHT_RATE: u64 = 4;
 /// Light writes may get this far ahead of their rate.
 const LIGHT_BURST: u64 = 8;
+/// Within this, what one member has logged shows in the free space that the next one measures.
+const TURN_MILLIS: u64 = 250;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Shortage {
@@ -56,6 +62,7 @@ pub struct Floor {
     /// How far the log is ahead of [`LIGHT_RATE`], up to two bursts.
     burst: u64,
     is_freeing: bool,
+    neighbors: Neighbors,
     pub shortage: Shortage,
     /// In this shortage.
     has_warned: Cell<bool>,
@@ -82,6 +89,12 @@ impl Floor {
         own.max(others)
     }
 
+    /// A disk's members share a clock.
+    fn has_turn(&self) -> bool {
+        let turn = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64 / TURN_MILLIS;
+        turn % (self.neighbors.count + 1) == self.neighbors.ahead
+    }
+
     fn shortage_by_signs(&self) -> Shortage {
         match self.signs.each_ref().map(|sign| sign.get().is_some()) {
             [_, true] => Shortage::Severe,
@@ -106,6 +119,11 @@ impl DiskStore {
         self.limits.reserve_bytes * parts / 128
     }
 
+    /// Due whenever the disk has been measured.
+    pub fn set_neighbors(&mut self, neighbors: Neighbors) {
+        self.floor.neighbors = neighbors;
+    }
+
     /// So little may be unflushed while the store counts as having nothing to free.
     pub(super) fn resting_bytes(&self) -> u64 {
         self.reserve(2)
@@ -116,7 +134,10 @@ impl DiskStore {
         let floor = &self.floor;
         let logged = self.clock - floor.clock;
         let owed = 2 * floor.unwritten + floor.unflushed + TIMES_WRITTEN * logged;
-        let (left, cost) = (floor.free.saturating_sub(owed), TIMES_WRITTEN * bytes);
+        let is_shared =
+            floor.neighbors.count > 0 && taker == Taker::Primary && self.housekeeping.full.contains(&shard);
+        let by_neighbors = if is_shared { floor.neighbors.count * (owed + TIMES_WRITTEN * bytes) } else { 0 };
+        let (left, cost) = (floor.free.saturating_sub(owed + by_neighbors), TIMES_WRITTEN * bytes);
         let running = floor.compaction_bytes();
         if left >= cost + self.reserve(272) + self.summaries.largest_tree().max(running) {
             return true;
@@ -151,6 +172,10 @@ impl DiskStore {
             tracing::error!("the disk is full, and writes wait until space is freed");
         }
         match taker {
+            // The other replicas' disks have their turns at the same time, and send as much.
+            Taker::Primary if is_shared && !is_small => {
+                is_resting && floor.has_turn() && fits_beside(48 + (2 * cost / self.reserve(1)).min(32))
+            }
             Taker::Primary => is_resting && fits_beside(if is_small { 4 } else { 32 }),
             Taker::Follower => is_resting && (is_small || fits_beside(3)),
             Taker::OverdueFollower => is_small || fits_beside(3),
@@ -217,7 +242,8 @@ impl DiskStore {
         self.floor.is_freeing = self.is_writing_tables()
             || !self.replaced_tables.is_empty()
             || self.table_cache.volume.trash.is_busy();
-        if self.floor.shortage != Shortage::None && (self.floor.is_freeing || self.floor.unwritten > 0) {
+        let awaits_turn = self.floor.shortage == Shortage::Severe && self.floor.neighbors.count > 0;
+        if awaits_turn || self.is_short_of_room() && (self.floor.is_freeing || self.floor.unwritten > 0) {
             self.log.set_alarm(LOOK_GAP);
         }
     }

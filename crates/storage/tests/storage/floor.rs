@@ -2,7 +2,7 @@
 
 use ebb_protocol::ShardId;
 use ebb_protocol::store::{Store, Taker};
-use ebb_storage::Limits;
+use ebb_storage::{Limits, Neighbors};
 
 use crate::support::{Home, Running, TINY, at, noise, put};
 
@@ -181,4 +181,21 @@ fn a_flush_waits_while_it_would_log_far_more_again_than_it_frees() {
     running.store.append(shard, &Vec::from_iter((log.last().index + 1..).take(28).map(entry)));
     running.sync();
     assert!(!running.store.is_flushing(shard) && running.store.state(shard).log.base == log.base);
+}
+
+#[test]
+fn a_large_rewrite_on_a_full_disk_that_is_shared_waits_for_its_members_turn() {
+    let (home, shard) = (Home::in_memory(), shard_of(0));
+    let store = &mut home.open(LIMITS).store;
+    store.set_disk_size(used(&home) + RESERVE);
+    // The turn of the first of so many is thousands of years away.
+    store.set_neighbors(Neighbors { count: 1 << 40, ahead: 0 });
+    assert!(store.has_room(shard, VALUE_BYTES, Taker::Primary));
+    store.note_full([shard].into());
+    assert!(!store.has_room(shard, VALUE_BYTES, Taker::Primary));
+    assert!(
+        store.has_room(shard, 100, Taker::Primary) && store.has_room(shard, VALUE_BYTES, Taker::Follower)
+    );
+    store.set_neighbors(Neighbors::default());
+    assert!(store.has_room(shard, VALUE_BYTES, Taker::Primary));
 }
