@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A revocation is final, and outlasts an old store (docs/security.md). Known as the second half of S2.
+"""A revocation is final, and outlasts an old store (docs/security.md).
 
 The control machine's whole home is copied before any host has joined. Later an admin's token is revoked. After a stop of every
 machine the copy's files are written back and started with `--from-copy`, before the hosts are up.

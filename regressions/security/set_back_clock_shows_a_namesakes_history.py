@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A token with a selector sees only matching clusters (docs/security.md), and clocks may jump. Known as S6. Needs cc.
+"""A token with a selector sees only matching clusters (docs/security.md), and clocks may jump. Needs cc.
 
 A gold cluster is made and destroyed while the control machine's clock is an hour fast. The clock is put right, and a token for
 `tier=silver` creates a cluster of the same name. It must get none of the gold one's audit and events. --control has a true clock.
