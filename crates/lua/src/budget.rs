@@ -20,6 +20,8 @@ pub struct Budget {
     steps: usize,
     stopwatch: Stopwatch,
     most_time: Duration,
+    /// The part of the stopwatch's time that another limit bounds.
+    excused: Duration,
     /// On the stopwatch.
     scripts_end: Option<Duration>,
 }
@@ -35,17 +37,37 @@ impl Budget {
     pub const MOST_TIME: Duration = Duration::from_millis(300);
 
     pub fn within(most_time: Duration) -> Self {
-        Self { steps: 0, stopwatch: Stopwatch::default(), most_time, scripts_end: None }
+        Self {
+            steps: 0,
+            stopwatch: Stopwatch::default(),
+            most_time,
+            excused: Duration::ZERO,
+            scripts_end: None,
+        }
     }
 
     /// Time counts from the first call of this, or from the first step.
     pub fn has_time(&mut self) -> bool {
-        self.stopwatch.read() < self.most_time
+        self.time() < self.most_time
     }
 
     /// The processor time up to now.
     pub fn time_used(&mut self) -> Duration {
-        if self.stopwatch.last_tick.is_some() { self.stopwatch.read() } else { Duration::ZERO }
+        if self.stopwatch.last_tick.is_some() { self.time() } else { Duration::ZERO }
+    }
+
+    /// Does the work, and leaves its time out of the request's if its outcome `is_excused`. It still counts as a script's.
+    pub fn excuse_if<T>(&mut self, work: impl FnOnce() -> T, is_excused: impl FnOnce(&T) -> bool) -> T {
+        let began = self.stopwatch.read();
+        let outcome = work();
+        if is_excused(&outcome) {
+            self.excused += self.stopwatch.read() - began;
+        }
+        outcome
+    }
+
+    fn time(&mut self) -> Duration {
+        self.stopwatch.read() - self.excused
     }
 
     pub fn steps(&self) -> usize {
@@ -57,7 +79,7 @@ impl Budget {
         let now = self.stopwatch.read();
         let end = *self.scripts_end.get_or_insert_with(|| now + SCRIPTS_TIME);
         self.steps = MOST_STEPS.min(self.steps.saturating_add(steps));
-        self.steps < MOST_STEPS && now < end && now < self.most_time
+        self.steps < MOST_STEPS && now < end && now - self.excused < self.most_time
     }
 
     /// For work that counts as the request's, but not as its scripts'.
@@ -92,4 +114,17 @@ impl Stopwatch {
 
 pub(crate) fn thread_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it isn't negative")
+}
+
+#[test]
+fn only_work_that_is_excused_leaves_a_request_its_time() {
+    let has_time_after_work = |is_excused| {
+        let mut budget = Budget::within(Duration::from_millis(100));
+        for _ in 0..10 {
+            let end = thread_time() + Duration::from_millis(20);
+            budget.excuse_if(|| while thread_time() < end {}, |()| is_excused);
+        }
+        budget.has_time()
+    };
+    assert_eq!([true, false].map(has_time_after_work), [true, false]);
 }

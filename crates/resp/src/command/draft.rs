@@ -37,6 +37,7 @@ pub(crate) const MAX_REPLY_BYTES: usize = 64 << 20;
 pub(crate) const REPLY_TOO_LARGE: &str = "ERR reply is too large: ask for at most 64 MiB of values at once";
 /// A member does nothing else while it reads, and a value is read whole even to see that it exists.
 const MAX_READ_BYTES: usize = 1 << 30;
+const LARGE_VALUE_BYTES: usize = 64 << 10;
 /// Values are read once, however often they are named, until the request has read this much. Short ones always are.
 const REMEMBERED_BYTES: usize = 32 << 20;
 pub(super) const SHORT_VALUE_BYTES: usize = 64;
@@ -136,11 +137,24 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// The time to unpack a large value isn't charged, since the limit on bytes that are read bounds it.
+    fn fetch<T>(
+        &mut self,
+        read: impl FnOnce(&mut dyn Keys) -> Result<Option<T>, ReadError>,
+        size: impl FnOnce(&T) -> usize,
+    ) -> Result<Option<T>, Stop> {
+        let is_large = |found: &Result<Option<T>, _>| {
+            found.as_ref().is_ok_and(|it| it.as_ref().is_some_and(|it| size(it) >= LARGE_VALUE_BYTES))
+        };
+        let found = self.budget.excuse_if(|| read(self.keys), is_large);
+        self.guesses.absent_if_cold(found)
+    }
+
     fn value(&mut self, key: &Bytes) -> Result<Option<Value>, Stop> {
         if let Some(value) = self.written.get(key).or_else(|| self.read.get(key)) {
             return Ok(value.clone());
         }
-        let value = self.guesses.absent_if_cold(self.keys.value(key))?;
+        let value = self.fetch(|keys| keys.value(key), Value::size)?;
         self.guesses.values_found += usize::from(value.is_some());
         let bytes = value.as_ref().map_or(0, Value::size);
         self.count_read(bytes)?;
@@ -157,7 +171,7 @@ impl<'a> Draft<'a> {
         } else if let Some(metadata) = self.metadata.get(key) {
             return Ok(*metadata);
         }
-        let metadata = self.guesses.absent_if_cold(self.keys.metadata(key))?;
+        let metadata = self.fetch(|keys| keys.metadata(key), |metadata| metadata.size)?;
         self.count_read(metadata.map_or(0, |metadata| metadata.size))?;
         self.metadata.insert(Bytes::copy_from_slice(key), metadata);
         Ok(metadata)
@@ -169,7 +183,7 @@ impl<'a> Draft<'a> {
         if parts_read == MOST_PARTS || self.written.get(key).or_else(|| self.read.get(key)).is_some() {
             return Ok(self.value(key)?.map(|value| value.part(span)));
         }
-        let part = self.guesses.absent_if_cold(self.keys.part(key, span))?;
+        let part = self.fetch(|keys| keys.part(key, span), |part| part.metadata.size)?;
         self.count_read(part.as_ref().map_or(0, |part| part.metadata.size))?;
         // A rehearsal finds every key absent, and must still ask for the whole value if a later command needs it.
         if part.as_ref().map_or(!self.is_rehearsal(), |part| part.bytes.len() == part.metadata.size) {
