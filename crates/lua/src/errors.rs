@@ -18,6 +18,7 @@ use crate::state::State;
 /// The names of the two chunks of Lua, as they begin an error's message. No ordinary text begins like the second.
 pub(crate) const SCRIPT: &str = "user_script";
 pub(crate) const SANDBOX: &str = "\u{1}sandbox";
+pub(crate) const TOO_MANY_RESULTS: &str = "too many results to unpack";
 /// No function of the sandbox nests deeper.
 const SANDBOX_FRAMES: usize = 8;
 const CATCH_STEPS: usize = 20;
@@ -169,6 +170,9 @@ pub(crate) fn describe(lua: &Lua, state: &State, error: Value) -> Result<String>
         }
     };
     state.charge_bytes(message.len())?;
+    if state.has_unpack_failed.get() && message.contains(TOO_MANY_RESULTS) {
+        return Err(state.stop(Halt::Values));
+    }
     let line = state.failed_line.get();
     Ok(line.map_or(message.clone(), |line| format!("{message} script: on @{SCRIPT}:{line}.")))
 }

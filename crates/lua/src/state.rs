@@ -26,6 +26,8 @@ pub(crate) struct State {
     /// Where the script was when it raised an error that nothing caught.
     pub failed_line: Cell<Option<usize>>,
     pub watches_calls: Cell<bool>,
+    /// Whether `unpack` has been asked for too many results.
+    pub has_unpack_failed: Cell<bool>,
     /// Whether the error that is unwinding has met its handler.
     pub is_error_handled: Cell<bool>,
     /// Of the errors that were raised in Rust. Lua's heap has only a pointer to each.
@@ -44,10 +46,12 @@ impl State {
             names,
             failed_line,
             watches_calls: _,
+            has_unpack_failed,
             is_error_handled,
             raised_bytes,
         } = self;
         is_error_handled.set(false);
+        has_unpack_failed.set(false);
         raised_bytes.set(0);
         waived_steps.set(0);
         own_budget.replace(budget);

@@ -259,9 +259,16 @@ fn thousands_of_values_pass_through_a_call() {
 }
 
 #[test]
-fn unpack_past_its_limit_is_halted() {
+fn unpack_past_its_limit_is_halted_unless_the_script_catches_that() {
     assert_eq!(run("return select('#', unpack({}, 1, 7900))"), Ok(Reply::Integer(7900)));
-    assert_halts(&[Halt::Values], &["unpack({}, 1, 7901)", "unpack({}, 1, 7999)", "unpack({}, 1, 9000)"]);
+    for count in [7901, 7999, 9000] {
+        let caught = format!("local _, problem = pcall(function() unpack({{}}, 1, {count}) end)");
+        assert_eq!(run(&format!("unpack({{}}, 1, {count})")), Err(Halt::Values));
+        assert_eq!(run(&format!("{caught} error(problem)")), Err(Halt::Values));
+        assert_eq!(run(&format!("{caught} return 1")), Ok(Reply::Integer(1)));
+        assert!(error(&format!("{caught} error('its own')")).contains("its own"));
+    }
+    assert!(error("error('too many results to unpack')").contains("too many results"));
     assert_halts(&[Halt::Values], &["cmsgpack.unpack(('\\1'):rep(9000))"]);
 }
 

@@ -4,7 +4,6 @@
 
 use mlua::{Function, Lua, LuaString, Result, Table, Value};
 
-use crate::Halt;
 use crate::call::{CALL_STEPS, Call, Library, as_number, type_name};
 
 /// The name in Lua's registry of the table that has each read-only view as a key.
@@ -45,7 +44,11 @@ pub(super) fn fill(library: &Library, lua: &Lua) -> Result<()> {
         let first = call.optional_integer(2)?.unwrap_or(1) as i32;
         let last = call.optional_integer(3)?.unwrap_or(length) as i32;
         match i64::from(last) - i64::from(first) {
-            MOST_RESULTS.. => Err(call.state.stop(Halt::Values)),
+            // Libraries find this limit with `pcall`, so it halts only a script that doesn't catch it.
+            MOST_RESULTS.. => {
+                call.state.has_unpack_failed.set(true);
+                Err(call.error(crate::errors::TOO_MANY_RESULTS))
+            }
             count => call.state.charge(count.max(0) as usize / 4).map(|()| (first, last)),
         }
     })
