@@ -9,6 +9,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 
 - [The baseline](baseline.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Slow machines at full size](slow-machines-at-full-size.md)
 - [Measuring a shrink](measuring-a-shrink.md)
 - [The main job on the way to 0.6.0](main-job-figures.md)
 - [What the fixes of 0.6.1 cost the main job](cost-of-the-fixes-of-0.6.1.md)
