@@ -17,13 +17,15 @@ use crate::machines::Machines;
 use crate::outcome::Outcome;
 use crate::reading::Reading;
 use crate::resources::Resources;
+use crate::slowing::Slowing;
+use crate::timeline::Timeline;
 
 type World = ebb_model::World<Machines>;
 
 const ZONES: u32 = 5;
-const DISK_BYTES: u64 = 4 << 40;
-const RESTART_SECONDS: std::ops::Range<f64> = 0.5..2.5;
-const ELECTION: Duration = Duration::from_millis(1200);
+/// When members are back after every pod's deletion, and when there is a leader again, in parts of `Job::restart`.
+const RESTART: std::ops::Range<f64> = 0.2..1.0;
+const ELECTION: f64 = 0.48;
 pub const MB: f64 = 1e6;
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
 const PAUSE: Duration = Duration::from_millis(1600);
@@ -36,6 +38,10 @@ const LARGE_MOVES: usize = 2;
 pub struct Job {
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    /// Take the defaults from the main job on 90 cloud machines: 343 GB, speeds that wander widely, a quick restart, and
+    /// one machine in ten that has little left for copies from then on
+    #[arg(long)]
+    pub real: bool,
     /// Members before, each on a machine of its own, in 5 zones
     #[arg(long, default_value_t = 90)]
     pub from: u32,
@@ -43,9 +49,12 @@ pub struct Job {
     #[arg(long, default_value_t = 54)]
     pub to: u32,
     /// On each member of the larger cluster
-    #[arg(long, default_value_t = 200.0)]
+    #[arg(long, default_value_t = 200.0, default_value_if("real", "true", "9.5"))]
     pub gigabytes: f64,
-    #[arg(long, default_value_t = 2048)]
+    /// Each member's volume, in GB
+    #[arg(long, default_value_t = 4398.0)]
+    pub volume: f64,
+    #[arg(long, default_value_t = 2048, default_value_if("real", "true", "1024"))]
     pub shards: u32,
     /// Have any members of each zone leave, as if a person had named their hosts, and not the most junior
     #[arg(long)]
@@ -54,11 +63,16 @@ pub struct Job {
     #[arg(long, default_value_t = 0)]
     pub large_shards: usize,
     /// What the median machine can receive, in MB/s
-    #[arg(long, default_value_t = 240.0)]
+    #[arg(long, default_value_t = 240.0, default_value_if("real", "true", "420"))]
     pub speed: f64,
     /// By what share of that the slowest and the quickest differ. The default is what a drain on cloud machines found
-    #[arg(long, default_value_t = 0.65)]
+    #[arg(long, default_value_t = 0.65, default_value_if("real", "true", "0.35"))]
     pub spread: f64,
+    /// By about what share each machine's speed wanders, within a few seconds
+    #[arg(long, default_value_t = 0.12, default_value_if("real", "true", "0.2"))]
+    pub drift: f64,
+    #[command(flatten)]
+    pub slowing: Slowing,
     /// What any two machines carry between them, in MB/s [default: from 50 to 230]
     #[arg(long)]
     pub pair: Option<f64>,
@@ -81,11 +95,17 @@ pub struct Job {
     #[arg(long)]
     pub no_proof: bool,
     /// Seconds between two pauses of a member. 0 is never
-    #[arg(long, default_value_t = 60)]
+    #[arg(long, default_value_t = 60, default_value_if("real", "true", "0"))]
     pub pause_every: u64,
     /// Don't delete every pod half way
     #[arg(long)]
     pub no_deletion: bool,
+    /// Seconds from that deletion until the last member is back
+    #[arg(long, default_value_t = 2.5, default_value_if("real", "true", "1.0"))]
+    pub restart: f64,
+    /// Go on for this many seconds after the end, and count the bytes that move then
+    #[arg(long, default_value_t = 0)]
+    pub linger: u64,
     /// Hold one source to this many MB/s
     #[arg(long)]
     pub slow_source: Option<f64>,
@@ -102,12 +122,12 @@ pub struct Job {
     #[arg(long)]
     pub drain_rate: Option<f64>,
     /// Writes a second, in all. They only have to show latency
-    #[arg(long, default_value_t = 1000)]
+    #[arg(long, default_value_t = 1000, default_value_if("real", "true", "100"))]
     pub writes: u32,
     /// How many times as long a sync takes on a machine whose bandwidth is all in use
     #[arg(long, default_value_t = 2.0)]
     pub queueing: f64,
-    /// Print progress, and the leader's log
+    /// Print progress, and the leader's log. `RUST_LOG=debug` adds why copies aren't moved
     #[arg(short, long)]
     pub verbose: bool,
 }
@@ -119,6 +139,11 @@ impl Default for Job {
 }
 
 impl Job {
+    /// With the defaults of `--real`.
+    pub fn real() -> Self {
+        Self::parse_from(["", "--real"])
+    }
+
     pub fn run(self) -> Outcome {
         let mut world = self.create();
         world.run_for(CALM);
@@ -133,13 +158,13 @@ impl Job {
             false => f64::from(self.from.abs_diff(self.to)) / f64::from(self.from.max(self.to)),
         };
         let to_move = self.even_bytes() * share + self.large_bytes(LARGE_MOVES);
-        let progress = self.watch(&mut world, (to_move / 2.0) as u64, &mut outcome);
+        let mut timeline = Timeline::new((began, moved_before), sources.clone(), receivers.clone());
+        self.watch(&mut world, (to_move / 2.0) as u64, &mut timeline, &mut outcome);
 
         outcome.drain = world.now - began;
         outcome.moved_bytes = world.totals.copied_bytes - moved_before;
         outcome.least_bytes = gauges::bytes_on(&world, &receivers) - held_before;
-        let first_byte = progress.iter().rfind(|(_, moved)| *moved < moved_before + MB as u64);
-        let seconds = (world.now - first_byte.map_or(began, |(at, _)| *at)).as_secs_f64();
+        let seconds = (outcome.drain + LOOK_INTERVAL - timeline.time_of(MB as u64)).as_secs_f64();
         outcome.into_each = outcome.least_bytes as f64 / seconds / receivers.len() as f64;
         let sent = receivers.iter().map(|id| world.machine(*id).sent_bytes).sum::<u64>();
         outcome.from_receivers = sent as f64 / outcome.moved_bytes as f64;
@@ -147,9 +172,10 @@ impl Job {
         outcome.layout = gauges::Layout::between(&world, &before);
         let plain_rate = world.hardware.plain_copy(&mut world.random, &sources, &receivers);
         outcome.plain_copy = Duration::from_secs_f64(outcome.least_bytes as f64 / plain_rate);
-        let nearly_all = world.totals.copied_bytes - outcome.moved_bytes / 100;
-        outcome.last_percent =
-            world.now - progress.iter().find(|(_, moved)| *moved >= nearly_all).expect("it ended").0;
+        outcome.last_percent = outcome.drain - timeline.time_of(outcome.moved_bytes / 100 * 99);
+        outcome.roofline = timeline.roofline(outcome.least_bytes);
+        outcome.at_best_rate = timeline.at_best_rate(outcome.least_bytes);
+        outcome.finishes = timeline.finishes();
         outcome.p99_during = gauges::take_p99(&mut world);
         let rate = Resources::unhindered(&world).most_into(&receivers, &sources);
         outcome.shortest = Duration::from_secs_f64(outcome.least_bytes as f64 / rate);
@@ -161,9 +187,12 @@ impl Job {
             .collect::<Vec<_>>();
         let mean = (self.even_bytes() + self.large_bytes(COPIES)) / held.len() as f64;
         outcome.imbalance = held.iter().max().map_or(0.0, |most| *most as f64) / mean;
+        outcome.emptiest = held.iter().min().map_or(0.0, |least| *least as f64) / mean;
         if self.to < self.from && !self.lose_zone && !self.no_proof {
             prove(&mut world, sources, &mut outcome);
         }
+        world.run_for(Duration::from_secs(self.linger));
+        outcome.moved_afterwards = world.totals.copied_bytes - moved_before - outcome.moved_bytes;
         outcome
     }
 
@@ -228,7 +257,7 @@ impl Job {
             id: MemberId(id),
             zone: format!("zone-{}", id % ZONES),
             host: format!("host-{id}"),
-            capacity_bytes: DISK_BYTES,
+            capacity_bytes: (self.volume * 1e9) as u64,
         };
         world.add_members(ids.clone().map(spec).collect());
         for id in ids {
@@ -270,23 +299,23 @@ impl Job {
         (sources, receivers)
     }
 
-    /// Injects the faults until nothing is left to move. Returns the bytes moved by each moment.
-    fn watch(&self, world: &mut World, half: u64, outcome: &mut Outcome) -> Vec<(Time, u64)> {
+    /// Injects the faults until nothing is left to move.
+    fn watch(&self, world: &mut World, half: u64, timeline: &mut Timeline, outcome: &mut Outcome) {
         let (began, gap) = (world.now, Duration::from_secs(self.pause_every));
-        let (mut progress, mut is_deleted) = (Vec::new(), self.no_deletion);
+        let (mut is_deleted, mut slowed_at) = (self.no_deletion, None);
+        let slowed = self.slowing.choose(self.seed, &timeline.sources, &timeline.receivers);
         let mut victim = self.stayers().into_iter().nth_back(1).filter(|_| self.destroy_receiver);
         let mut forecasts: Vec<(Time, f64)> = Vec::new();
-        let (mut first_byte, moved_before) = (began, world.totals.copied_bytes);
+        let mut first_byte = began;
         let mut next_pause = began + gap.mul_f64(world.random.random());
         let longest = Duration::from_secs_f64(
             60.0 + (self.gigabytes * 1e3 + self.large_bytes(1) / MB)
                 / self.drain_rate.unwrap_or(10.0).min(10.0)
                 * 2.0,
         );
-        loop {
+        for looks in 1usize.. {
             world.run_for(LOOK_INTERVAL);
-            progress.push((world.now, world.totals.copied_bytes));
-            let moved = world.totals.copied_bytes - moved_before;
+            let moved = timeline.look(world);
             outcome.short_of_copies += LOOK_INTERVAL * gauges::shards_short_of_copies(world) as u32;
             if moved < MB as u64 {
                 first_byte = world.now;
@@ -295,7 +324,7 @@ impl Job {
                 let errors = forecasts.iter().map(|(at, seconds)| seconds / (world.now - *at).as_secs_f64());
                 outcome.foreseen =
                     errors.fold((f64::MAX, 0.0), |(least, most), it| (it.min(least), it.max(most)));
-                return progress;
+                return;
             }
             assert!(world.now < began + longest, "the drain doesn't end: {:?}", world.observe().blocked);
             if !gap.is_zero() && world.now >= next_pause {
@@ -303,7 +332,7 @@ impl Job {
                 let member = MemberId(world.random.random_range(1..=self.from.max(self.to)));
                 world.pause(member, PAUSE);
             }
-            if (half / 5..half / 5 * 9).contains(&moved) && progress.len() % 4 == 0 {
+            if (half / 5..half / 5 * 9).contains(&moved) && looks % 4 == 0 {
                 let seen = world.observe();
                 let rate = (moved as f64 / (world.now - first_byte).as_secs_f64()) as u64;
                 let seconds = seen
@@ -318,7 +347,12 @@ impl Job {
                 is_deleted = true;
                 delete_every_pod(world);
             }
-            if self.verbose && progress.len() % (self.gigabytes as usize / 4).max(4) == 0 {
+            if moved as f64 >= 2.0 * half as f64 * self.slowing.slow_at {
+                let seconds = (world.now - *slowed_at.get_or_insert(world.now)).as_secs_f64();
+                let is_slow = self.slowing.slow_for.is_none_or(|most| seconds < most);
+                slowed.iter().for_each(|id| world.hardware.machine_mut(*id).is_slowed = is_slow);
+            }
+            if self.verbose && looks % (self.gigabytes as usize / 4).max(4) == 0 {
                 let seen = world.observe();
                 let (left, rate) = (seen.bytes_left as f64 / 1e9, seen.copy_bytes_per_second as f64 / MB);
                 let (seconds, (streams, receivers, pace)) =
@@ -363,12 +397,13 @@ fn prove(world: &mut World, mut leavers: BTreeSet<MemberId>, outcome: &mut Outco
 
 /// The coordinators go too, so the leader's knowledge is lost.
 fn delete_every_pod(world: &mut World) {
+    let restart = Duration::from_secs_f64(world.job.restart);
     for id in world.ids() {
         if world.members[&id].process.is_some() {
             world.stop(id);
-            let delay = Duration::from_secs_f64(world.random.random_range(RESTART_SECONDS));
+            let delay = restart.mul_f64(world.random.random_range(RESTART));
             world.start_after(id, delay);
         }
     }
-    world.lose_leader(ELECTION);
+    world.lose_leader(restart.mul_f64(ELECTION));
 }

@@ -10,9 +10,12 @@ mod machines;
 mod outcome;
 mod reading;
 mod resources;
+mod slowing;
+mod timeline;
 
 pub use job::Job;
 pub use outcome::Outcome;
+pub use slowing::{Part, Slowing};
 
 /// It is here so that the tests get it too.
 #[global_allocator]

@@ -22,8 +22,8 @@ use crate::resources::{Resources, Use};
 
 /// What the streams between two machines carry together, in bytes a second. The slow pairs are the more common.
 const PAIR_SPEEDS: std::ops::Range<f64> = 50e6..230e6;
-/// A machine's speed wanders by about this share, and forgets where it was in this time.
-const DRIFT: (f64, Duration) = (0.12, Duration::from_secs(5));
+/// A machine's speed wanders, and forgets where it was in this time.
+const DRIFT_MEMORY: Duration = Duration::from_secs(5);
 const PLAIN_COPY_STREAMS: usize = 8;
 const SYNC: Duration = Duration::from_millis(3);
 const COMMIT: Duration = Duration::from_millis(20);
@@ -46,6 +46,7 @@ pub struct Machines {
 pub struct Machine {
     /// In bytes a second.
     pub speed: f64,
+    pub is_slowed: bool,
     pub sent_bytes: u64,
     /// The part of its busiest resource that copies and reading use.
     pub load: f64,
@@ -100,7 +101,7 @@ impl Machines {
         &self.all[id.0 as usize - 1]
     }
 
-    fn machine_mut(&mut self, id: MemberId) -> &mut Machine {
+    pub fn machine_mut(&mut self, id: MemberId) -> &mut Machine {
         &mut self.all[id.0 as usize - 1]
     }
 
@@ -192,10 +193,10 @@ impl Hardware for Machines {
 
     fn step(world: &mut World<Self>) -> Vec<Flow> {
         send_writes(world);
-        let pull = STEP.div_duration_f64(DRIFT.1);
+        let (drift, pull) = (world.job.drift, STEP.div_duration_f64(DRIFT_MEMORY));
         for machine in &mut world.hardware.all {
             machine.drift +=
-                DRIFT.0 * (6.0 * pull).sqrt() * world.random.random_range(-1.0..1.0) - machine.drift * pull;
+                drift * (6.0 * pull).sqrt() * world.random.random_range(-1.0..1.0) - machine.drift * pull;
         }
         let (mut resources, readers) = (Resources::of(world), Reading::readers(world));
         let mut demands =

@@ -17,6 +17,12 @@ pub struct Outcome {
     pub proof: Duration,
     /// If every receiver, or every machine, were busy from beginning to end.
     pub shortest: Duration,
+    /// The same on the machines as they were at each moment: slowed, paused or restarting.
+    pub roofline: Duration,
+    /// At the rate of the drain's best 2 s.
+    pub at_best_rate: Duration,
+    /// When half, 90% and all of the receivers had had their last byte.
+    pub finishes: [Duration; 3],
     /// At the total rate of a plain copy between the same machines.
     pub plain_copy: Duration,
     pub last_percent: Duration,
@@ -37,6 +43,10 @@ pub struct Outcome {
     pub p99_during: Duration,
     /// The most that a member holds in the end, in parts of the mean.
     pub imbalance: f64,
+    /// The least, likewise.
+    pub emptiest: f64,
+    /// The bytes that moved while the job lingered.
+    pub moved_afterwards: u64,
 }
 
 impl Outcome {
@@ -49,6 +59,9 @@ impl Outcome {
             reading_back: time(|it| it.reading_back),
             proof: time(|it| it.proof),
             shortest: time(|it| it.shortest),
+            roofline: time(|it| it.roofline),
+            at_best_rate: time(|it| it.at_best_rate),
+            finishes: [time(|it| it.finishes[0]), time(|it| it.finishes[1]), time(|it| it.finishes[2])],
             plain_copy: time(|it| it.plain_copy),
             last_percent: time(|it| it.last_percent),
             from_receivers: number(|it| it.from_receivers),
@@ -67,6 +80,8 @@ impl Outcome {
             p99_before: time(|it| it.p99_before),
             p99_during: time(|it| it.p99_during),
             imbalance: number(|it| it.imbalance),
+            emptiest: number(|it| it.emptiest),
+            moved_afterwards: number(|it| it.moved_afterwards as f64) as u64,
         }
     }
 }
@@ -74,17 +89,24 @@ impl Outcome {
 impl fmt::Display for Outcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let drain = self.drain.as_secs_f64();
+        let [half, most, all] = self.finishes.map(|at| at.as_secs_f64());
         write!(
             f,
-            "{:.1} s: drain {drain:.1} ({:.2} of the shortest, {:.2} of a plain copy), then comparisons {:.1} and reading back {:.1}; \
+            "{:.1} s: drain {drain:.1} ({:.2} of the roofline of {:.1}, {:.2} of the time at its best rate, \
+             {:.2} of the shortest, {:.2} of a plain copy), then comparisons {:.1} and reading back {:.1}; \
+             half, 90% and all of the receivers done at {half:.1}, {most:.1} and {all:.1}, tail {:.1}; \
              {:.0} MB/s into each ({:.0}% from receivers), {:.0} GB ({:.3} of the least), last 1% {:.1}% of the time, \
-             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}, {:.1} peers, {:.0} sets of {:.0}, \
-             {:.2} read for each moved, {:.0}% to other zones, foreseen {:.2} to {:.2}",
+             p99 {:.1?} to {:.1?}, {:.0} shard-seconds short, fullest {:.2}, emptiest {:.2}, {:.1} peers, {:.0} sets of {:.0}, \
+             {:.2} read for each moved, {:.0}% to other zones, foreseen {:.2} to {:.2}, {:.1} GB afterwards",
             (self.drain + self.proof).as_secs_f64(),
+            self.drain.div_duration_f64(self.roofline),
+            self.roofline.as_secs_f64(),
+            self.drain.div_duration_f64(self.at_best_rate),
             drain / self.shortest.as_secs_f64(),
             self.drain.div_duration_f64(self.plain_copy),
             self.comparing.as_secs_f64(),
             self.reading_back.as_secs_f64(),
+            (self.drain + self.proof).as_secs_f64() - most,
             self.into_each / MB,
             100.0 * self.from_receivers,
             self.moved_bytes as f64 / 1e9,
@@ -94,6 +116,7 @@ impl fmt::Display for Outcome {
             self.p99_during,
             self.short_of_copies.as_secs_f64(),
             self.imbalance,
+            self.emptiest,
             self.peers,
             self.layout.sets,
             self.layout.sets_before,
@@ -101,6 +124,7 @@ impl fmt::Display for Outcome {
             100.0 * self.layout.crossing,
             self.foreseen.0,
             self.foreseen.1,
+            self.moved_afterwards as f64 / 1e9,
         )
     }
 }

@@ -8,7 +8,8 @@ use ebb_protocol::copy::DiskRates;
 
 use crate::bandwidth::{Demand, share};
 use crate::job::{Job, MB};
-use crate::machines::Machines;
+use crate::machines::{Machine, Machines};
+use crate::slowing::Part;
 
 /// What a byte that is sent takes of a machine's speed, in parts of one that is received.
 const SENDING_COST: f64 = 0.7;
@@ -54,31 +55,41 @@ pub struct Resources {
 impl Resources {
     /// As they are now.
     pub fn of(world: &World<Machines>) -> Self {
+        Self::now(world, |machine| (machine.copying.cap, machine.copying.rates))
+    }
+
+    /// As they are now, but with no pace.
+    pub fn unpaced(world: &World<Machines>) -> Self {
+        Self::now(world, |_| (None, DiskRates::default()))
+    }
+
+    fn now(world: &World<Machines>, pace: fn(&Machine) -> (Option<u64>, DiskRates)) -> Self {
         let machines = world.members.values().zip(&world.all).map(|(member, machine)| {
-            let [cap, received, sent] = [machine.copying.cap, member.slow_disk, member.slow_to_send]
+            let (cap, DiskRates { reads, writes }) = pace(machine);
+            let [cap, received, sent] = [cap, member.slow_disk, member.slow_to_send]
                 .map(|limit| limit.map_or(f64::INFINITY, |rate| rate as f64));
-            let DiskRates { reads, writes } = machine.copying.rates;
             let [reads, writes] = [reads, writes].map(|rate| rate.unwrap_or(AMPLE));
-            [
-                if member.runs() { machine.speed_now() } else { 0.0 },
-                received.min(cap),
-                sent.min(cap),
-                reads,
-                writes,
-            ]
+            let speed = if member.runs() { machine.speed_now() } else { 0.0 };
+            (machine.is_slowed, [speed, received.min(cap), sent.min(cap), reads, writes])
         });
         Self::new(&world.job, machines)
     }
 
     /// With every machine at its usual speed, and no pace.
     pub fn unhindered(machines: &Machines) -> Self {
-        Self::new(&machines.job, machines.all.iter().map(|it| [it.speed, AMPLE, AMPLE, AMPLE, AMPLE]))
+        let usual = |machine: &Machine| (false, [machine.speed, AMPLE, AMPLE, AMPLE, AMPLE]);
+        Self::new(&machines.job, machines.all.iter().map(usual))
     }
 
-    fn new(job: &Job, machines: impl Iterator<Item = [f64; 5]>) -> Self {
-        let [link, disk] = [job.link, job.disk].map(|cap| cap.map_or(f64::INFINITY, |rate| rate * MB));
-        let kinds = |[speed, received, sent, reads, writes]: [f64; 5]| {
-            [speed, link, link, disk, disk, received, sent, reads, writes]
+    fn new(job: &Job, machines: impl Iterator<Item = (bool, [f64; 5])>) -> Self {
+        let kinds = |(is_slowed, [speed, received, sent, reads, writes]): (bool, [f64; 5])| {
+            let rate = |part, cap: Option<f64>| match job.slowing.left_of(part).filter(|_| is_slowed) {
+                Some(share) => cap.unwrap_or(speed) * share,
+                None => cap.unwrap_or(f64::INFINITY),
+            };
+            let [link, disk] = [(Part::Link, job.link), (Part::Disk, job.disk)]
+                .map(|(part, cap)| rate(part, cap.map(|rate| rate * MB)));
+            [rate(Part::Processors, Some(speed)), link, link, disk, disk, received, sent, reads, writes]
         };
         let writes = if job.separate_reads { Kind::DiskWrites } else { Kind::DiskReads };
         let capacities = Vec::from_iter(machines.flat_map(kinds));
@@ -134,7 +145,7 @@ impl Resources {
     pub fn most_into(&self, receivers: &BTreeSet<MemberId>, sources: &BTreeSet<MemberId>) -> f64 {
         let capacity = |member: &MemberId, kind| self.capacities[index(*member, kind)];
         let intake = |member| {
-            [Kind::Speed, Kind::LinkIn, self.writes]
+            [Kind::Speed, Kind::LinkIn, self.writes, Kind::CopiesIn]
                 .map(|kind| capacity(member, kind))
                 .into_iter()
                 .fold(f64::MAX, f64::min)
