@@ -52,7 +52,11 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
             None | Some(LinkEvent::Pulse) => {
                 // A timer that is only put off still wakes the thread at its old time.
                 heartbeat_due.set(sleep(HEARTBEAT_INTERVAL + PULSE_GRACE));
-                member.control.report(heartbeat(&member, &mut load));
+                let report = heartbeat(&member, &mut load);
+                if let Report::Heartbeat(heartbeat) = &report {
+                    member.copies.steer(member.now(), member.node.borrow_mut().pace(), &heartbeat.waits);
+                }
+                member.control.report(report);
                 let costs = member.node.borrow_mut().costs();
                 costs.into_iter().for_each(|costs| member.control.report(costs));
                 if member.control.has_heard_within(SUSPICION) {
@@ -63,8 +67,7 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                 if has_swept || member.node.borrow().wants_flush() {
                     drop(member.feed());
                 }
-                let mut core = member.node.borrow_mut();
-                member.copies.steer(member.now(), core.pace());
+                let core = member.node.borrow();
                 let is_overloaded = core.store().back_pressure() > 0.0 || member.backups.is_restoring();
                 allocator.adapt(member.now(), core.data_bytes(), is_overloaded);
                 core.store().set_sync_drag(member.endpoint.disk_drag());

@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 
 use ebb_net::{Channel, FrameReader, FrameWriter, Gate, Handshake, Socket, Stream};
 use ebb_protocol::capacity::Purpose;
-use ebb_protocol::copy::{CopyFailure, FilesWanted};
+use ebb_protocol::copy::{CopyFailure, DiskUse, FilesWanted};
+use ebb_protocol::waits::Waits;
 use ebb_protocol::{MemberId, ShardId, Time};
 use ebb_replication::{CopyRequest, CopyStream, Verdict};
-use ebb_storage::{Admission, CopySocket, DiskCopy, Export};
+use ebb_storage::{Admission, CopySocket, CopyTimes, DiskCopy, Export};
 use tokio::io::AsyncWriteExt;
 use tokio::task::{JoinHandle, spawn_local};
 use tracing::{debug, info};
@@ -50,7 +51,7 @@ impl Copies {
     }
 
     /// Due after each heartbeat.
-    pub fn steer(&self, now: Time, pace: &mut Pace) {
+    pub fn steer(&self, now: Time, pace: &mut Pace, waits: &Waits) {
         let used = ebb_storage::take_disk_use();
         let allowance = pace.steer(now, used);
         if used.reads.bytes + used.writes.bytes > 0 {
@@ -58,6 +59,35 @@ impl Copies {
         }
         ebb_storage::set_disk_rates(allowance.disk);
         self.limiters.set_window(allowance.window);
+        self.log_pace(pace, used, waits);
+    }
+
+    /// `experiments/pace/timeline.py` reads these lines.
+    fn log_pace(&self, pace: &Pace, used: DiskUse, waits @ Waits { load, .. }: &Waits) {
+        let (times, tasks) = (CopyTimes::take(), self.tasks.borrow());
+        if !pace.is_draining() && tasks.is_empty() {
+            return;
+        }
+        let incoming = tasks.keys().filter(|stream| matches!(stream, CopyStream::Incoming(_))).count();
+        let mut followers = Vec::from_iter(waits.followers.values().filter_map(|waits| waits.mean()));
+        followers.sort_unstable();
+        let followers =
+            Vec::from_iter(followers.iter().map(|wait| format!("{:.1}", wait.as_secs_f64() * 1e3)));
+        info!(
+            followers = %followers.join(","),
+            period = load.period.as_millis(),
+            busy = load.busy.as_millis(),
+            starved = load.starved.as_millis(),
+            throttle = load.throttle.as_millis(),
+            incoming,
+            outgoing = tasks.len() - incoming,
+            written = used.writes.bytes,
+            read = used.reads.bytes,
+            writing = used.writes.busy.as_millis(),
+            reading = used.reads.busy.as_millis(),
+            longest_sync = used.longest_sync.as_millis(),
+            "pace {pace}{times}"
+        );
     }
 
     pub fn start(&self, member: &Rc<Member>, request: CopyRequest) {

@@ -22,8 +22,9 @@ mod rules;
 
 pub use disk::recount::{Recount, Recounted};
 pub use disk::{
-    Admission, CopySocket, DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits, Options,
-    Stamper, Unlimited, check_format, origin_of, read_folder, set_disk_rates, take_disk_use, unshare,
+    Admission, CopySocket, CopyTimes, DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits,
+    Options, Stamper, Unlimited, check_format, origin_of, read_folder, set_disk_rates, take_disk_use,
+    unshare,
 };
 pub use disk_usage::{DISK_USAGE_FILE, Neighbors, Owner, SpaceMeter};
 pub use high_water::HighWaterMark;

@@ -26,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use super::block::{self, invalid, read_array};
 use super::copy_socket::{CopySocket, FileSender};
+use super::copy_times::Step;
 use super::direct::open_for_small_reads;
 use super::import::Admission;
 use super::jobs::{Report, Reporter};
@@ -143,7 +144,7 @@ impl Export {
                     error.kind() == io::ErrorKind::UnexpectedEof || error.raw_os_error() == Some(libc::EIO);
                 return Err(if is_local { self.suspect(table, error) } else { error });
             }
-            if read_array(stream)? != [SOUND] {
+            if Step::Answer.time(|| read_array(stream))? != [SOUND] {
                 return Err(self.suspect(table, invalid("a table was damaged on its way to the receiver")));
             }
         }
@@ -192,7 +193,7 @@ fn send_file(
     while offset < range.end {
         let piece = admission.admit((range.end - offset).min(PIECE_BYTES) as usize)?;
         if sender.is_remote && admission.is_paced() {
-            BULK_READS.wait(piece);
+            Step::ReadTurn.time(|| BULK_READS.wait(piece));
         }
         let (wanted_up_to, began) =
             (offset + piece as u64 + READ_AHEAD_BYTES[usize::from(sender.is_remote)], Instant::now());
@@ -201,7 +202,7 @@ fn send_file(
             asked_up_to = wanted_up_to;
         }
         let asking = began.elapsed();
-        match sender.send(file, &mut offset, piece)? {
+        match Step::Send.time(|| sender.send(file, &mut offset, piece))? {
             (0, _) => return Err(io::ErrorKind::UnexpectedEof.into()),
             (sent, reading) if sender.is_remote => BULK_READS.note(sent, asking + reading),
             _ => {}

@@ -25,6 +25,7 @@ use self::check::{Extent, Reading, check};
 use super::block;
 use super::copy::{FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, row_bytes};
 use super::copy_socket::{CopySocket, Incoming, joins_two_machines};
+use super::copy_times::Step;
 use super::direct::{Appender, BLOCK_BYTES};
 use super::governor::Purpose;
 use super::parts::{PartialCopy, Parts};
@@ -125,7 +126,7 @@ impl Import {
             // Both ends and every other member's log may share one disk, which no one member's pace can protect.
             Purpose::Copy.adopt();
         }
-        let offer = self.read_offer(stream.socket)?;
+        let offer = Step::Offer.time(|| self.read_offer(stream.socket))?;
         let tables: Vec<TableMeta> = offer.runs.iter().rev().flat_map(|run| run.tables.clone()).collect();
         let mut parts = self.partial.lock();
         if !self.partial.is_wanted() {
@@ -285,7 +286,7 @@ impl Attempt<'_> {
             let checker = checker
                 .spawn_scoped(scope, move || check(import, unchecked, stop, is_paced))
                 .map_err(here)?;
-            let received = self.receive_rows().and_then(|rows| {
+            let received = Step::Rows.time(|| self.receive_rows()).and_then(|rows| {
                 let mut missing = tables.filter(|(table, held)| *held < table.bytes);
                 missing.try_for_each(|(table, held)| self.receive_table(table, held)).map(|()| rows)
             });
@@ -293,7 +294,7 @@ impl Attempt<'_> {
             stop.store(received.is_err(), Relaxed);
             drop(self.to_check);
             let mut checked = Ok(());
-            for (checksum, pass) in checker.join().expect("a check doesn't panic") {
+            for (checksum, pass) in Step::ReadBack.time(|| checker.join()).expect("a check doesn't panic") {
                 if let Some(pass) = pass {
                     self.parts.sound.insert(checksum, pass);
                 } else {
@@ -392,7 +393,7 @@ impl Attempt<'_> {
         let mut hasher = Xxh3Default::new();
         if held > 0 {
             let mut kept = Reading::new(table.checksum);
-            kept.advance(self.import, Extent::Kept, self.is_paced()).map_err(here)?;
+            Step::Resume.time(|| kept.advance(self.import, Extent::Kept, self.is_paced())).map_err(here)?;
             hasher = kept.hasher;
             file.seek(io::SeekFrom::Start(held)).map_err(here)?;
         }
@@ -412,7 +413,7 @@ impl Attempt<'_> {
             };
             hasher.update(&space[..piece]);
             let began = Instant::now();
-            appender.advance(piece).map_err(here)?;
+            Step::Write.time(|| appender.advance(piece)).map_err(here)?;
             if self.is_remote {
                 BULK_WRITES.note(piece, began.elapsed());
             }
@@ -429,8 +430,8 @@ impl Attempt<'_> {
     }
 
     fn read_piece(&mut self, space: &mut [u8]) -> Result<usize> {
-        let piece = self.admit(space.len())?;
-        self.stream.read_exact(&mut space[..piece]).map_err(at_source)?;
+        let piece = Step::WriteTurn.time(|| self.admit(space.len()))?;
+        Step::Receive.time(|| self.stream.read_exact(&mut space[..piece])).map_err(at_source)?;
         self.count(piece);
         Ok(piece)
     }
@@ -439,10 +440,10 @@ impl Attempt<'_> {
     fn sync(&mut self, unfinished: Option<&File>) -> Result<()> {
         let whole = std::mem::take(&mut self.unsynced);
         let files: Vec<&File> = whole.iter().map(|(_, file)| file).chain(unfinished).collect();
-        let mut synced = sync_together(&files);
+        let mut synced = Step::Sync.time(|| sync_together(&files));
         // The end of a copy syncs the folder anyway.
         if unfinished.is_some() {
-            synced = synced.and_then(|()| self.import.table_cache.volume.sync_folder());
+            synced = synced.and_then(|()| Step::Sync.time(|| self.import.table_cache.volume.sync_folder()));
         }
         for (checksum, _) in whole {
             match synced {

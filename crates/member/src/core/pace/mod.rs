@@ -10,6 +10,7 @@
 
 mod disk;
 
+use std::fmt;
 use std::time::Duration;
 
 use ebb_protocol::Time;
@@ -45,6 +46,8 @@ pub struct Pace {
     share: f64,
     calm: Calm,
     window_start: (Time, Answered),
+    last_window: Answered,
+    pub(super) served: Answered,
     /// `None` until the first heartbeat, since clients may be waiting for a member that has just started.
     clients_until: Option<Time>,
     steered_at: Time,
@@ -98,6 +101,8 @@ impl Default for Pace {
             share,
             calm,
             window_start,
+            last_window: Answered::default(),
+            served: Answered::default(),
             clients_until,
             steered_at,
             calm_sync,
@@ -115,6 +120,11 @@ impl Pace {
     /// The spec's cap on the bytes that this member receives each second, and on those that it sends.
     pub fn bytes_per_second(&self) -> Option<u64> {
         self.order.bytes_per_second
+    }
+
+    /// Whether anything in the cluster is being copied.
+    pub fn is_draining(&self) -> bool {
+        self.order.calm.is_some()
     }
 
     /// A person who sets a cap has chosen the pace.
@@ -135,7 +145,7 @@ impl Pace {
         if now < since + if has_enough { HEARTBEAT_INTERVAL / 2 } else { LONGEST_WINDOW } {
             return;
         }
-        self.window_start = (now, answered);
+        (self.window_start, self.last_window) = ((now, answered), window);
         if has_enough {
             self.clients_until = Some(now + CLIENTS_GONE_AFTER);
         }
@@ -186,7 +196,7 @@ impl Pace {
 
     /// Outside a drain the share only says where the next one begins.
     fn share_in_force(&self) -> f64 {
-        if self.order.calm.is_some() { self.share() } else { 1.0 }
+        if self.is_draining() { self.share() } else { 1.0 }
     }
 
     fn rate_of_the_window(&self) -> f64 {
@@ -208,6 +218,25 @@ impl Pace {
             self.link_is_rising = rate > 1.05 * *link_rate;
             *link_rate = rate.max(*link_rate * left).max(LEAST_LINK_RATE);
         }
+    }
+}
+
+/// For the log, in milliseconds and MB/s.
+impl fmt::Display for Pace {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (share, Hardware { reads, writes, link_rate }) = (self.percent(), self.hardware);
+        let (requests, calm) = (self.last_window.requests, self.calm().as_millis());
+        let [mean, tail] =
+            [self.last_window.mean_micros(), self.last_window.tail_micros()].map(|it| it / 1e3);
+        write!(f, "share={share} requests={requests} mean={mean:.1} tail={tail:.1} calm={calm}")?;
+        let [mean, tail] = [self.served.mean_micros(), self.served.tail_micros()].map(|it| it / 1e3);
+        write!(f, " own_mean={mean:.1} own_tail={tail:.1}")?;
+        let [link, window] = [link_rate, self.rate_of_the_window()].map(|rate| rate / 1e6);
+        write!(f, " link={link:.0} window={window:.0}")?;
+        [("reads", reads), ("writes", writes)].iter().try_for_each(|(name, disk)| {
+            let [ceiling, allowed] = [1.0, self.share_in_force()].map(|it| disk.bytes_per_second(it) / 1e6);
+            write!(f, " {name}_ceiling={ceiling:.0} {name}_allowed={allowed:.0}")
+        })
     }
 }
 
