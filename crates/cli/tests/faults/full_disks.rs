@@ -64,6 +64,18 @@ impl Disk {
         }
     }
 
+    /// A member frees its mirrors and old logs once its disk is full. Until `during` ends, those blocks are taken too.
+    fn keep_full(&self, during: impl FnOnce() + Send) {
+        self.fill();
+        std::thread::scope(|scope| {
+            let during = scope.spawn(during);
+            while !during.is_finished() {
+                self.fill();
+                std::thread::sleep(Duration::from_millis(2));
+            }
+        });
+    }
+
     fn free(&self) {
         fs::remove_file(self.filler()).unwrap();
     }
@@ -117,12 +129,18 @@ fn with_nowhere_else_to_go_a_full_disk_holds_writes_until_there_is_room() {
         client.call(&["SET", "before", "kept"]).unwrap();
         for (disk, member, restarts) in [(&disks[0], "db-1", false), (&disks[1], "db-2", true)] {
             // Deletions are never refused, and those of long keys use up what the log has set aside.
-            let keys = Vec::from_iter((0..200).map(|number| format!("{{k}}{number:0>16000}")));
+            let keys = Vec::from_iter((0..1000).map(|number| format!("{{k}}{number:0>16000}")));
             keys.iter().for_each(|key| drop(client.call(&["SET", key, "v"]).unwrap()));
-            disk.fill();
-            await_status(&trial.ebb, "the disk is nearly full");
-            let _ = Client::connect(&trial.url).unwrap().call(&[&["DEL".into()], &keys[..]].concat());
-            trial.await_log(member, "the disk is full");
+            let (ebb, url) = (&trial.ebb, &trial.url);
+            let is_held = |keys: &[String]| {
+                Client::connect(url).unwrap().call(&[&["DEL".into()], keys].concat()).is_err()
+                    && ebb.ok(&format!("logs {member}")).contains("the disk is full, and writes wait")
+            };
+            disk.keep_full(|| {
+                await_status(ebb, "the disk is nearly full");
+                // The first may fit in a segment that is being written over.
+                assert!(keys.chunks(200).any(is_held), "{member} never held a deletion and said why");
+            });
             if restarts {
                 trial.ebb.ok("delete pods --all");
             }
