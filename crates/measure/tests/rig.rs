@@ -11,6 +11,8 @@ const PROGRAM: &str = env!("CARGO_BIN_EXE_ebb-measure");
 /// Uses each of the kernel's facilities that the rig does.
 const PROBE: &str = "test -w /sys/fs/cgroup/blkio/blkio.throttle.read_bps_device
     test -w /sys/fs/cgroup/memory/memory.limit_in_bytes
+    test -w /sys/fs/cgroup/cpu/cpu.cfs_quota_us
+    test -r /sys/fs/cgroup/cpuacct/cpuacct.usage
     mount -t tmpfs tmpfs /run
     mkfs.ext4 -q /run/image 8M
     mount -o loop,X-mount.mkdir /run/image /run/disk
@@ -86,8 +88,10 @@ fn figure(outcome: &Value, name: &str) -> f64 {
 }
 
 /// The run holds them open.
-fn cgroups_of_the_run(pid: u32) -> [String; 2] {
+fn cgroups_of_the_run(pid: u32) -> Vec<String> {
     let open = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap();
     let open = open.filter_map(|file| file.ok()?.path().read_link().ok()?.to_str().map(str::to_owned));
-    Vec::from_iter(open.filter(|path| path.starts_with("/sys/fs/cgroup"))).try_into().unwrap()
+    let cgroups = Vec::from_iter(open.filter(|path| path.starts_with("/sys/fs/cgroup")));
+    assert!(cgroups.len() >= 3, "{cgroups:?}");
+    cgroups
 }

@@ -1,5 +1,6 @@
 //! The `ebb` program under test, called as a script would call it.
 
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -59,6 +60,14 @@ pub struct Shard {
 #[derive(Deserialize, Serialize)]
 pub struct Replica {
     pub member: String,
+    pub full: bool,
+}
+
+#[derive(Deserialize, Serialize)]
+pub struct Address {
+    pub address: IpAddr,
+    /// Of the gateways that serve it.
+    pub hosts: Vec<String>,
 }
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -108,6 +117,18 @@ impl Ebb {
 
     pub async fn shards(&self) -> Result<Vec<Shard>> {
         self.parse(&format!("shards {NAME}")).await
+    }
+
+    /// Fails in releases before 0.6.0.
+    pub async fn addresses(&self) -> Result<Vec<Address>> {
+        self.parse(&format!("clients {NAME} --by-address")).await
+    }
+
+    /// The hosts whose members this command would remove.
+    pub async fn leavers(&self, scale: &str) -> Result<Vec<String>> {
+        let preview = self.json(&format!("{scale} --dry-run")).await?;
+        let leaving = preview["clusters"][0]["leaving"].as_array().into_iter().flatten();
+        Ok(leaving.filter_map(|leaver| leaver["host"].as_str().map(String::from)).collect())
     }
 
     pub async fn volumes(&self) -> Result<Vec<PathBuf>> {

@@ -1,8 +1,11 @@
 //! The figures of a run on separate machines, beside their targets.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use serde::Serialize;
 
+use super::command::Shard;
 use super::messages::Results;
 use super::resize::Resize;
 use crate::Figure;
@@ -73,6 +76,47 @@ pub fn of_shrink(shrink: &Resize) -> Vec<Figure> {
     figures
 }
 
+/// The limit is the bytes at the run's own best rate, plus the restart, for which its window's write p99 stands.
+pub fn of_limit(shrink: &Resize, windows: &[Window]) -> [Figure; 3] {
+    let restart = worst(windows, "deletion", |it| it.write_p99_ms) / 1e3;
+    let limit = shrink.least_bytes as f64 / shrink.best_rate() + restart;
+    [
+        Figure::new("time over the limit", shrink.seconds / limit, "x").at_most(1.25),
+        Figure::new("limit, by the best rate", limit, "s"),
+        Figure::new("best rate over 2 s", shrink.best_rate() / 1e6, "MB/s"),
+    ]
+}
+
+/// A receiver has finished once its last copy counts as a full replica.
+pub fn of_receivers(shrink: &Resize) -> [Figure; 4] {
+    let ends = shrink.arrivals.ends();
+    // A last copy may be missed, if the shrink ends before the next look.
+    let by = |percent: usize| {
+        let count = (ends.len() * percent).div_ceil(100);
+        ends[..count].last().map_or(shrink.seconds, |at| at.min(shrink.seconds))
+    };
+    [
+        Figure::new("half of the receivers had finished", by(50), "s"),
+        Figure::new("90% of the receivers had finished", by(90), "s"),
+        Figure::new("all receivers had finished", by(100), "s"),
+        Figure::new("from 90% of the receivers to the end", shrink.seconds - by(90), "s").at_most(2.0),
+    ]
+}
+
+pub fn of_replica_sets(before: &[Shard], after: &[Shard]) -> [Figure; 3] {
+    let count = |shards: &[Shard]| {
+        let set = |shard: &Shard| BTreeSet::from_iter(shard.replicas.iter().map(|it| it.member.clone()));
+        shards.iter().map(set).unique().count() as f64
+    };
+    let held = after.iter().flat_map(|shard| &shard.replicas).counts_by(|replica| &replica.member);
+    let mean = held.values().sum::<usize>() as f64 / held.len() as f64;
+    [
+        Figure::new("replica sets before", count(before), ""),
+        Figure::new("replica sets after", count(after), "").at_most(count(before)),
+        Figure::new("most replicas over the mean", held.into_values().max().unwrap_or(0) as f64 / mean, "x"),
+    ]
+}
+
 /// Those whose targets hold on any hardware.
 pub fn of_progress(shrink: &Resize) -> Vec<Figure> {
     let (least, moved) = (shrink.least_bytes as f64, shrink.bytes_moved() as f64);
@@ -85,6 +129,12 @@ pub fn of_progress(shrink: &Resize) -> Vec<Figure> {
         .collect_vec();
     let mut figures = vec![
         Figure::new("shrink time", shrink.seconds, "s"),
+        Figure::new("the leavers had gone after", shrink.resized_at(), "s"),
+        Figure::new(
+            "members sidelined, at most",
+            shrink.samples.iter().map(|it| it.sidelined).max().unwrap_or(0) as f64,
+            "",
+        ),
         Figure::new("data to move", least / 1e9, "GB"),
         Figure::new("moved over the least", moved / least, "").at_most(1.02),
         Figure::new(

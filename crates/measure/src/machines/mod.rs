@@ -3,6 +3,7 @@
 //! The driver runs where `ebb` reaches the orchestrator, and uses only that program's commands and JSON, so it
 //! measures any release. Workers on other machines send the load, and time the plain copy that is the roofline.
 
+mod addresses;
 mod clients;
 mod command;
 mod crowd;
@@ -15,6 +16,7 @@ mod reading;
 mod resize;
 pub mod rig;
 pub mod routes;
+mod watch;
 pub mod worker;
 mod workers;
 
@@ -26,6 +28,7 @@ use ebb::output::note;
 use ebb_api::Size;
 use serde_json::json;
 
+use self::addresses::Latencies;
 use self::command::{Ebb, NAME};
 use self::crowd::LocalGateway;
 pub use self::options::Options;
@@ -48,8 +51,11 @@ pub async fn run(executable: &Path, options: &Options) -> Result<Vec<Figure>> {
     // The pause makes the two requests one operation, in releases that have no `scale --retire` too.
     let commands =
         vec![format!("pause {NAME}"), format!("retire {retired}"), scale.clone(), format!("resume {NAME}")];
-    let request = Shrink { commands, scale, deletes_pods: !options.no_deletion, limit };
-    let shrink = Resize::shrink(&ebb, &mut workers, &request).await?;
+    let request =
+        Shrink { commands, scale, deletes_pods: !options.no_deletion, limit, moved: Default::default() };
+    let shards_before = ebb.shards().await?;
+    let shrink = Resize::shrink(&ebb, &mut workers, request).await?;
+    let shards_after = ebb.shards().await?;
     ebb.run(&format!("retire --undo {retired}")).await?;
     let growth = if options.grow {
         Some(Resize::grow(&ebb, &mut workers, options.members, limit).await?)
@@ -60,10 +66,13 @@ pub async fn run(executable: &Path, options: &Options) -> Result<Vec<Figure>> {
 
     let results = clients::finish(&mut workers).await?;
     let windows = figures::windows(&results);
+    let latencies = Latencies::of(&results, &workers.client_addresses()?, &shrink.placements);
+    note(&latencies.text());
     if let Some(file) = &options.record {
         let clients = Vec::from_iter(results.chunks(1).map(figures::windows));
         let record = json!({
             "shrink": shrink, "growth": growth, "repair": repair, "windows": windows, "clients": clients,
+            "latencies": latencies,
         });
         ebb.record(file, record).await?;
     }
@@ -72,7 +81,11 @@ pub async fn run(executable: &Path, options: &Options) -> Result<Vec<Figure>> {
 
     let mut figures = vec![Figure::new("writing the data", load_seconds, "s")];
     figures.extend(figures::of_shrink(&shrink));
+    figures.extend(figures::of_limit(&shrink, &windows));
+    figures.extend(figures::of_receivers(&shrink));
+    figures.extend(figures::of_replica_sets(&shards_before, &shards_after));
     figures.extend(figures::of_latency(&windows));
+    figures.extend(latencies.figures());
     figures.extend(figures::of_answers(&results));
     figures.extend(growth.iter().flat_map(|growth| figures::of_growth(growth, &shrink)));
     figures.extend(repair.iter().flat_map(figures::of_repair));

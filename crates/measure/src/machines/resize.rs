@@ -6,15 +6,17 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use ebb::output::note;
 use serde::Serialize;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::command::{Drain, Ebb, Member, NAME, Status};
 use super::messages::Request;
+use super::watch::{Arrivals, Placements};
 use super::workers::Workers;
 
 const WINDOW: Duration = Duration::from_secs(5);
 const SAMPLE_GAP: Duration = Duration::from_millis(200);
+const BEST_RATE_SECONDS: f64 = 2.0;
 
 pub struct Shrink {
     pub commands: Vec<String>,
@@ -23,6 +25,8 @@ pub struct Shrink {
     /// At half the bytes.
     pub deletes_pods: bool,
     pub limit: Duration,
+    /// Is told the share of the bytes that has moved, whenever that rises.
+    pub moved: watch::Sender<f64>,
 }
 
 #[derive(Default, Serialize)]
@@ -30,6 +34,8 @@ pub struct Shrink {
 pub struct Resize {
     #[serde(skip)]
     pub began: Option<Instant>,
+    #[serde(skip)]
+    moved: watch::Sender<f64>,
     pub seconds: f64,
     pub dry_run_seconds: Option<f64>,
     /// What the leavers held at the start, or the joiners hold at the end.
@@ -39,6 +45,8 @@ pub struct Resize {
     pub sources: Vec<String>,
     pub receivers: Vec<String>,
     pub samples: Vec<Sample>,
+    pub arrivals: Arrivals,
+    pub placements: Placements,
     pub slowest_status_seconds: f64,
     pub failed_statuses: u32,
 }
@@ -46,17 +54,21 @@ pub struct Resize {
 #[derive(Serialize)]
 pub struct Sample {
     pub at: f64,
+    pub members: usize,
+    pub sidelined: usize,
     #[serde(flatten)]
     pub drain: Drain,
 }
 
 impl Resize {
-    pub async fn shrink(ebb: &Ebb, workers: &mut Workers, shrink: &Shrink) -> Result<Resize> {
-        let (before, mut resize) = (ebb.status().await?, Resize::default());
-        let Shrink { commands, scale, deletes_pods, limit } = shrink;
+    pub async fn shrink(ebb: &Ebb, workers: &mut Workers, shrink: Shrink) -> Result<Resize> {
+        let Shrink { commands, scale, deletes_pods, limit, moved } = shrink;
+        let (before, mut resize) = (ebb.status().await?, Resize { moved, ..Resize::default() });
         resize.dry_run_seconds =
             ebb.json(&format!("{scale} --dry-run")).await?["clusters"][0]["etaSeconds"].as_f64();
-        let after = resize.follow(ebb, workers, "shrink", commands, *deletes_pods, *limit).await?;
+        let after = resize.follow(ebb, workers, "shrink", &commands, deletes_pods, limit).await?;
+        // Whoever waits for more progress learns that none will come.
+        resize.moved = watch::Sender::default();
         let (leavers, survivors) = split(&before, &after);
         resize.least_bytes = leavers.iter().map(|member| member.bytes).sum();
         (resize.sources, resize.receivers) = (hosts(&leavers), hosts(&survivors));
@@ -109,6 +121,28 @@ impl Resize {
         sample.map_or(self.seconds, |sample| sample.at)
     }
 
+    /// When the members were those of the end. A sidelined one keeps `status` from being converged for longer.
+    pub fn resized_at(&self) -> f64 {
+        let last = self.samples.last().map(|sample| sample.members);
+        self.samples.iter().find(|sample| Some(sample.members) == last).map_or(self.seconds, |it| it.at)
+    }
+
+    /// The most bytes a second over any 2 s.
+    pub fn best_rate(&self) -> f64 {
+        // Members report now and then, so only a sample that shows news is fresh enough to count from.
+        let mut news: Vec<&Sample> = Vec::new();
+        for sample in &self.samples {
+            if news.last().is_none_or(|last| sample.drain.bytes_moved > last.drain.bytes_moved) {
+                news.push(sample);
+            }
+        }
+        let rate_from = |from: &&Sample| {
+            let to = news.iter().find(|to| to.at >= from.at + BEST_RATE_SECONDS)?;
+            Some((to.drain.bytes_moved - from.drain.bytes_moved) as f64 / (to.at - from.at))
+        };
+        news.iter().filter_map(rate_from).fold(self.bytes_moved() as f64 / self.seconds, f64::max)
+    }
+
     async fn follow(
         &mut self,
         ebb: &Ebb,
@@ -118,12 +152,17 @@ impl Resize {
         delete_pods: bool,
         limit: Duration,
     ) -> Result<Status> {
-        let deleting = Notify::new();
+        let (deleting, shards) = (Notify::new(), ebb.shards().await?);
+        let (mut arrivals, mut placements) = (Arrivals::default(), Placements::default());
+        let began = *self.began.insert(Instant::now());
         let converge = self.converge(ebb, commands, delete_pods.then_some(&deleting), limit);
         let status = tokio::select! {
             status = converge => status?,
             Err(error) = count_windows(workers, phase, &deleting) => return Err(error),
+            never = arrivals.watch(ebb, &shards, began) => match never {},
+            never = placements.watch(ebb, began) => match never {},
         };
+        (self.arrivals, self.placements) = (arrivals, placements);
         workers.tell_clients(Request::Phase("after".into())).await?;
         note(&format!("Converged after {:.1} s", self.seconds));
         Ok(status)
@@ -136,7 +175,7 @@ impl Resize {
         deleting: Option<&Notify>,
         limit: Duration,
     ) -> Result<Status> {
-        let started = *self.began.insert(Instant::now());
+        let started = self.began.expect("it is being followed");
         for command in commands {
             note(&format!("ebb {command}"));
             ebb.run(command).await?;
@@ -154,10 +193,19 @@ impl Resize {
             self.failed_statuses += u32::from(status.is_err());
             if let Some(status) = status.ok().filter(|status| status.database_up) {
                 let Drain { bytes_moved, bytes_left, .. } = status.drain;
-                self.samples.push(Sample { at: self.seconds, drain: status.drain.clone() });
+                let (members, sidelined) =
+                    (status.members.len(), status.members.iter().filter(|it| it.sidelined).count());
+                self.samples.push(Sample {
+                    at: self.seconds,
+                    members,
+                    sidelined,
+                    drain: status.drain.clone(),
+                });
                 if status.converged {
                     return Ok(status);
                 }
+                let share = bytes_moved as f64 / (bytes_moved + bytes_left).max(1) as f64;
+                self.moved.send_if_modified(|told| std::mem::replace(told, told.max(share)) < share);
                 if let Some(deleting) = deleting
                     && self.deleted_at.is_none()
                     && (1..=bytes_moved).contains(&bytes_left)

@@ -1,7 +1,7 @@
 //! The driver's connections to its workers.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -60,6 +60,10 @@ impl Workers {
     pub async fn ask_clients(&mut self, request: impl Fn(u64) -> Request) -> Result<Vec<Reply>> {
         let asks = (0..).zip(&mut self.clients).map(|(number, client)| client.ask(request(number)));
         futures::future::try_join_all(asks).await
+    }
+
+    pub fn client_addresses(&self) -> Result<Vec<IpAddr>> {
+        self.clients.iter().map(|client| Ok(client.0.get_ref().peer_addr()?.ip())).collect()
     }
 
     pub fn host_names(&self) -> Vec<String> {

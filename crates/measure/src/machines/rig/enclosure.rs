@@ -3,6 +3,7 @@
 //! When the first process of a PID namespace ends, the kernel kills all the others. Their mounts, loop devices and links
 //! go with them, however the run ended. Only the empty cgroups stay, and those are removed here.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use tokio::process::Command;
 
 use crate::volumes::files;
 
-const CONTROLLERS: [&str; 2] = ["blkio", "memory"];
+const CONTROLLERS: [&str; 4] = ["blkio", "cpu", "cpuacct", "memory"];
 const PREFIX: &str = "ebb-rig-";
 /// The inner run's home. It is on a file system that only that run sees.
 pub const HOME: &str = "/run/control";
@@ -26,8 +27,9 @@ const SURELY_LOCKED: Duration = Duration::from_secs(60);
 pub async fn run_enclosed() -> Result<()> {
     ensure!(rustix::process::geteuid().is_root(), "the rig needs root");
     let name = format!("{PREFIX}{:08x}", rand::random::<u32>());
-    let groups = CONTROLLERS.map(|controller| Group::make(controller, &name));
-    let _groups = groups.into_iter().collect::<Result<Vec<_>>>()?;
+    // Two controllers may share one hierarchy.
+    let paths: BTreeSet<_> = CONTROLLERS.iter().map(|it| cgroup(it, &name)).collect::<Result<_>>()?;
+    let _groups = paths.into_iter().map(Group::make).collect::<Result<Vec<_>>>()?;
     let mut command = Command::new("setpriv");
     command.args("--pdeathsig KILL unshare --net --mount --pid --mount-proc --kill-child".split(' '));
     // The shell stays as the first process, since that must reap orphans.
@@ -41,9 +43,13 @@ pub async fn run_enclosed() -> Result<()> {
 /// The folder of the cgroup with this name under this process's own.
 pub fn cgroup(controller: &str, name: &str) -> Result<PathBuf> {
     let own = procfs::process::Process::myself()?.cgroups()?;
-    let own = own.into_iter().find(|group| group.controllers == [controller]);
+    let own = own.into_iter().find(|group| group.controllers.iter().any(|it| it == controller));
     let own = own.with_context(|| format!("the rig needs the {controller} controller of cgroups v1"))?;
-    Ok(Path::new("/sys/fs/cgroup").join(controller).join(own.pathname.trim_start_matches('/')).join(name))
+    Ok(Path::new("/sys/fs/cgroup")
+        .join(controller)
+        .canonicalize()?
+        .join(own.pathname.trim_start_matches('/'))
+        .join(name))
 }
 
 /// It is locked while its run lasts, so that a later run can tell those that a `kill -9` left.
@@ -53,8 +59,7 @@ struct Group {
 }
 
 impl Group {
-    fn make(controller: &str, name: &str) -> Result<Group> {
-        let path = cgroup(controller, name)?;
+    fn make(path: PathBuf) -> Result<Group> {
         let others = files(path.parent().expect("it is under another"));
         for other in others.filter(|it| it.file_name().to_string_lossy().starts_with(PREFIX)) {
             if is_abandoned(&other.path()).unwrap_or(false) {

@@ -1,40 +1,48 @@
 //! The figures that only the rig has, beside their targets.
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
 use itertools::Itertools;
 
 use super::meters::{Counters, Reading};
 use super::options::Shape;
+use super::slowdown::Slowed;
 use crate::Figure;
 use crate::figure::slowest;
-use crate::machines::command::Shard;
 use crate::machines::figures::{Window, worst};
 use crate::machines::resize::Resize;
 
-/// The share of an Ethernet frame of 1,514 bytes that TCP can fill.
-const PAYLOAD: f64 = 1448.0 / 1514.0;
 /// What most distributions let a program ask for as a socket's buffer.
 const STOCK_SOCKET_BYTES: f64 = 212_992.0;
 /// Flushes keep adding tables, so a little is always left to read back.
 const NEARLY_READ: f64 = 0.01;
 
 /// The least time in which any plan could move `bytes` into the survivors, where the largest replica that moves has
-/// `largest` and must end on one of them.
+/// `largest` and must end on one of them. `slowed` has the second from which a survivor is slower, and its rate then.
 ///
 /// Senders never bind, since they outnumber the survivors. Nor does the proof, since a disk's reads have their own cap.
-fn roofline_seconds(shape: &Shape, bytes: u64, largest: u64) -> f64 {
-    (bytes as f64 / f64::from(shape.to)).max(largest as f64) / copy_rate(shape)
-}
-
-fn copy_rate(shape: &Shape) -> f64 {
-    (shape.link_rate as f64 * PAYLOAD).min(shape.disk_rate as f64)
+fn roofline_seconds(shape: &Shape, bytes: u64, largest: u64, slowed: &[(f64, f64)]) -> f64 {
+    let mut rate = shape.copy_rate() * f64::from(shape.to);
+    let mut seconds = bytes as f64 / rate;
+    for (from, own) in slowed {
+        let rest = rate - (shape.copy_rate() - own);
+        seconds += (seconds - from).max(0.0) * (rate / rest - 1.0);
+        rate = rest;
+    }
+    seconds.max(largest as f64 / shape.copy_rate())
 }
 
 /// Comparisons and reading back run beside the drain and each other, so each counts only for what outlasts the drain.
-pub fn of_time(shape: &Shape, shrink: &Resize, largest: u64, readings: &[Reading]) -> [Figure; 7] {
-    let (roofline, drained) = (roofline_seconds(shape, shrink.least_bytes, largest), shrink.reached(1.0));
+pub fn of_time(
+    shape: &Shape,
+    shrink: &Resize,
+    largest: u64,
+    readings: &[Reading],
+    slowed: &[Slowed],
+) -> [Figure; 7] {
+    let since = |it: &Slowed| (it.when - shrink.began.expect("it has ended")).as_secs_f64();
+    let slowed = slowed.iter().filter(|it| !it.leaves).map(|it| (since(it), it.copy_rate)).collect_vec();
+    let (roofline, drained) =
+        (roofline_seconds(shape, shrink.least_bytes, largest, &slowed), shrink.reached(1.0));
     let compared = readings.iter().rfind(|reading| reading.is_comparing).map_or(0.0, |reading| reading.at);
     let unread = || shrink.samples.iter().map(|it| (it.at, it.drain.bytes_to_read_back.unwrap_or(0) as f64));
     let most = slowest(&unread().map(|(_, bytes)| bytes).collect_vec());
@@ -73,17 +81,6 @@ pub fn of_windows(windows: &[Window]) -> Vec<Figure> {
     figures
 }
 
-pub fn of_replica_sets(before: &[Shard], after: &[Shard]) -> [Figure; 2] {
-    let count = |shards: &[Shard]| {
-        let set = |shard: &Shard| BTreeSet::from_iter(shard.replicas.iter().map(|it| it.member.clone()));
-        shards.iter().map(set).unique().count() as f64
-    };
-    [
-        Figure::new("replica sets before", count(before), ""),
-        Figure::new("replica sets after", count(after), "").at_most(count(before)),
-    ]
-}
-
 /// What the links and disks carried, the clients' share included, and what else the real machine was doing.
 pub fn of_hardware(shape: &Shape, shrink: &Resize, readings: &[Reading]) -> Result<Vec<Figure>> {
     let request = readings.iter().rposition(|reading| reading.at <= 0.0).unwrap_or(0);
@@ -110,7 +107,13 @@ pub fn of_hardware(shape: &Shape, shrink: &Resize, readings: &[Reading]) -> Resu
     }
     let idle = (last.idle_ticks - first.idle_ticks) as f64 / (last.all_ticks - first.all_ticks) as f64;
     let most = |pick: fn(&Reading) -> f64| slowest(&readings.iter().map(pick).collect_vec());
+    let used = last.total(|it| it.processor_nanos) - began.total(|it| it.processor_nanos);
     figures.extend([
+        Figure::new(
+            "the hosts' processors, in the shrink",
+            used as f64 / 1e9 / (last.at - began.at),
+            "cores",
+        ),
         Figure::new("the disks' memory, at most", most(|it| it.space_bytes as f64 / 1e9), "GB"),
         Figure::new("the real machine's processors, idle", 100.0 * idle, "%"),
         Figure::new("its load average, at most", most(|it| it.load_average.into()), ""),
@@ -134,8 +137,17 @@ mod tests {
     #[test]
     fn the_roofline_is_the_fullest_survivors_bytes_at_the_lower_cap() {
         let shape = Shape { to: 6, link_rate: 1514, disk_rate: 100, ..Shape::default() };
-        assert_eq!(roofline_seconds(&shape, 6000, 200), 10.0);
-        assert_eq!(roofline_seconds(&shape, 6000, 2000), 20.0);
-        assert_eq!(roofline_seconds(&Shape { disk_rate: 9000, ..shape }, 6000, 2896).round(), 2.0);
+        assert_eq!(roofline_seconds(&shape, 6000, 200, &[]), 10.0);
+        assert_eq!(roofline_seconds(&shape, 6000, 2000, &[]), 20.0);
+        assert_eq!(roofline_seconds(&Shape { disk_rate: 9000, ..shape }, 6000, 2896, &[]).round(), 2.0);
+    }
+
+    #[test]
+    fn the_other_survivors_make_up_for_those_that_are_slowed() {
+        let shape = Shape { to: 6, link_rate: 1514, disk_rate: 100, ..Shape::default() };
+        let seconds = |slowed| roofline_seconds(&shape, 6000, 200, slowed).round();
+        // After 4 s, 3,600 bytes are left for a rate of 450.
+        assert_eq!(seconds(&[(4.0, 25.0), (4.0, 25.0)]), 12.0);
+        assert_eq!(seconds(&[(11.0, 0.0)]), 10.0);
     }
 }

@@ -15,6 +15,7 @@ use futures::future::try_join_all;
 use rustix::fs::{major, minor};
 
 use super::enclosure;
+use super::processors::Processors;
 use crate::machines::command::output_of;
 use crate::memory_cap::Cap;
 
@@ -36,6 +37,7 @@ pub struct Hardware {
     pub hosts: Vec<Host>,
     blkio: PathBuf,
     memory: Cap,
+    processors: Processors,
 }
 
 #[derive(Clone)]
@@ -45,6 +47,7 @@ pub struct Host {
     pub zone: char,
     /// Its disk's, as MAJOR:MINOR.
     pub device: String,
+    pub processors: Processors,
 }
 
 impl Hardware {
@@ -64,40 +67,45 @@ impl Hardware {
             format!("ip address add {CONTROL_IP}/16 dev lan"),
         ])
         .await?;
-        Ok(Hardware { hosts: try_join_all((0..hosts).map(Host::build)).await?, blkio, memory })
+        let processors = Processors::of_rig(enclosure, hosts)?;
+        let hosts = try_join_all((0..hosts).map(|number| Host::build(number, &processors))).await?;
+        Ok(Hardware { hosts, blkio, memory, processors })
     }
 
-    /// Starts a program on a host, within its memory.
+    /// Starts a program on a host, within its memory and its processors.
     pub fn start(&self, host: &Host, program: &Path, line: &str) -> Result<()> {
-        self.memory.hold(&host.name, start(&host.name, program, line)?)
+        let pid = start(&host.name, program, line)?;
+        self.memory.hold(&host.name, pid)?;
+        host.processors.hold(pid)
     }
 
     /// In bytes a second.
     pub async fn cap(&self, link_rate: u64, disk_rate: u64) -> Result<()> {
+        self.processors.come_first()?;
         try_join_all(self.hosts.iter().map(|host| cap_link(&host.name, link_rate))).await?;
-        self.cap_disks(disk_rate)
+        self.hosts.iter().try_for_each(|host| self.cap_disk(host, disk_rate))
     }
 
     /// Memory's too, so that the last check is quick.
     pub async fn lift_caps(&self) -> Result<()> {
         try_join_all(self.hosts.iter().map(|host| change_queues(&host.name, "pfifo"))).await?;
         self.memory.lift()?;
-        self.cap_disks(0)
+        self.processors.take_turns(self.hosts.len() as u32)?;
+        self.hosts.iter().try_for_each(|host| host.processors.lift().and(self.cap_disk(host, 0)))
     }
 
     /// A rate of 0 is no cap.
-    fn cap_disks(&self, rate: u64) -> Result<()> {
+    pub fn cap_disk(&self, host: &Host, rate: u64) -> Result<()> {
         for way in ["read", "write"] {
             let file = self.blkio.join(format!("blkio.throttle.{way}_bps_device"));
-            let cap = |host: &Host| fs::write(&file, format!("{} {rate}", host.device));
-            self.hosts.iter().try_for_each(cap).context("cannot cap the disks")?;
+            fs::write(file, format!("{} {rate}", host.device)).context("cannot cap a disk")?;
         }
         Ok(())
     }
 }
 
 impl Host {
-    async fn build(number: u32) -> Result<Host> {
+    async fn build(number: u32, all: &Processors) -> Result<Host> {
         let zone = ZONES[number as usize % ZONES.len()];
         let name = format!("{zone}-{}", number as usize / ZONES.len() + 1);
         connect(&name, Ipv4Addr::new(10, 9, 1, number as u8 + 1)).await?;
@@ -110,7 +118,12 @@ impl Host {
         ])
         .await?;
         let device = fs::metadata(&disk)?.dev();
-        Ok(Host { name, zone, device: format!("{}:{}", major(device), minor(device)) })
+        Ok(Host {
+            processors: all.of_host(&name)?,
+            name,
+            zone,
+            device: format!("{}:{}", major(device), minor(device)),
+        })
     }
 
     pub fn home(&self) -> String {
@@ -150,7 +163,7 @@ async fn connect(machine: &str, address: Ipv4Addr) -> Result<()> {
     .await
 }
 
-/// Returns its id. It gets a session of its own, since Linux shares a busy machine's processors among sessions.
+/// Returns its id. It gets a session of its own, as it would on a machine of its own.
 fn start(machine: &str, program: impl AsRef<OsStr>, line: &str) -> Result<u32> {
     let log = File::create(format!("{ROOT}/{machine}.log"))?;
     let mut command = Command::new("setsid");

@@ -33,13 +33,15 @@ pub struct Reading {
     pub load_average: f32,
 }
 
-/// Bytes, since the machine was made.
+/// Since the machine was made. All but the last are bytes.
 #[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Counters {
     pub received: u64,
     pub sent: u64,
     pub read: u64,
     pub written: u64,
+    pub processor_nanos: u64,
 }
 
 pub struct Meters {
@@ -84,6 +86,7 @@ impl Reading {
                 sent: port.recv_bytes,
                 read: disk.sectors_read * SECTOR_BYTES,
                 written: disk.sectors_written * SECTOR_BYTES,
+                processor_nanos: host.processors.used_nanos().ok()?,
             })
         };
         let (space, ticks) = (rustix::fs::statvfs(ROOT)?, KernelStats::current()?.total);
@@ -99,6 +102,12 @@ impl Reading {
             all_ticks: idle_ticks + ticks.user + ticks.nice + ticks.system + others,
             load_average: LoadAverage::current()?.one,
         })
+    }
+
+    /// In a second, on the host with this number.
+    pub fn rate_since(&self, earlier: &Reading, host: usize, pick: fn(&Counters) -> u64) -> f64 {
+        (pick(&self.hosts[host]) - pick(&earlier.hosts[host])) as f64
+            / (self.taken - earlier.taken).as_secs_f64()
     }
 
     /// Over all hosts.

@@ -9,7 +9,9 @@ mod figures;
 mod hardware;
 mod meters;
 mod options;
+mod processors;
 pub mod routes;
+mod slowdown;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -24,6 +26,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use serde_json::json;
 use tokio::process::Command;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 pub use self::enclosure::run_enclosed;
@@ -31,6 +34,8 @@ use self::hardware::{CONTROL_IP, Hardware, ROOT};
 use self::meters::{Meters, Reading};
 pub use self::options::Options;
 use self::options::Shape;
+use self::slowdown::{Slowdown, Slowed};
+use super::addresses::Latencies;
 use super::clients;
 use super::command::{Ebb, NAME};
 use super::resize::{Resize, Shrink};
@@ -68,7 +73,7 @@ impl Rig<'_> {
     async fn measure(&self) -> Result<Vec<Figure>> {
         let Rig { ebb, hardware, shape, options } = self;
         let (mut workers, ()) = tokio::try_join!(self.start_workers(), self.create_cluster())?;
-        let (bulk, load) = data::workloads(shape, &ebb.shards().await?, options.clients);
+        let (bulk, load) = data::workloads(shape, &ebb.shards().await?, shape.clients);
         let ((), load_seconds) = timed(clients::write_data(ebb, &mut workers, None, &bulk, &load)).await?;
         self.settle().await?;
         volumes::uncache(&ebb.volumes().await?)?;
@@ -81,8 +86,7 @@ impl Rig<'_> {
             hardware::cap_link(&retired[0], rate).await?;
         }
         let meters = Meters::start(hardware.hosts.clone());
-        clients::start(&mut workers, shape.before).await?;
-        let shrink = Resize::shrink(ebb, &mut workers, &self.request(&retired)).await?;
+        let (shrink, slowed) = self.shrink_under_load(&mut workers, &retired).await?;
         let readings = meters.stop(shrink.began.expect("it has ended"))?;
         let (after, shards_after) = (ebb.status().await?, ebb.shards().await?);
         let comparison = if options.compare { Some(self.time_a_comparison().await?) } else { None };
@@ -90,11 +94,14 @@ impl Rig<'_> {
         hardware.lift_caps().await?;
         let results = clients::finish(&mut workers).await?;
         let windows = super::figures::windows(&results);
+        let latencies = Latencies::of(&results, &workers.client_addresses()?, &shrink.placements);
+        note(&latencies.text());
         if let Some(out) = &options.out {
             let hosts = Vec::from_iter(hardware.hosts.iter().map(|host| &host.name));
             let record = json!({
                 "shape": shape, "shrink": shrink, "windows": windows, "hosts": hosts, "readings": readings,
-                "shardsBefore": shards_before, "shardsAfter": shards_after,
+                "shardsBefore": shards_before, "shardsAfter": shards_after, "slowed": slowed, "latencies": latencies,
+                "hostsOfMembers": BTreeMap::from_iter(before.members.iter().map(|it| (&it.name, &it.host))),
                 "loads": Vec::from_iter(results.iter().map(|it| &it.load)),
             });
             ebb.record(&out.join("record.json"), record).await?;
@@ -103,21 +110,52 @@ impl Rig<'_> {
         if options.deletion && shrink.deleted_at.is_none() {
             note("The drain was too short for the deletion");
         }
+        if slowed.is_empty() && !options.slow.is_empty() {
+            note("The drain was too short to slow any machine");
+        }
 
         let largest = data::largest_moved(shape, &shards_before, &before, &after);
-        let mut figures = Vec::from(figures::of_time(shape, &shrink, largest, &readings));
+        let mut figures = Vec::from(figures::of_time(shape, &shrink, largest, &readings, &slowed));
         figures.extend(comparison);
         figures.extend(super::figures::of_progress(&shrink));
+        figures.extend(super::figures::of_limit(&shrink, &windows));
+        figures.extend(super::figures::of_receivers(&shrink));
         figures.extend(figures::of_windows(&windows));
-        figures.extend(figures::of_replica_sets(&shards_before, &shards_after));
+        figures.extend(latencies.figures());
+        figures.extend(super::figures::of_replica_sets(&shards_before, &shards_after));
         figures.extend(super::figures::of_answers(&results));
         figures.extend(figures::of_hardware(shape, &shrink, &readings)?);
         figures.push(Figure::new("writing the data", load_seconds, "s"));
         Ok(figures)
     }
 
+    async fn shrink_under_load(
+        &self,
+        workers: &mut Workers,
+        retired: &[String],
+    ) -> Result<(Resize, Vec<Slowed>)> {
+        let Rig { ebb, hardware, shape, options } = self;
+        let unloaded = Reading::take(&hardware.hosts)?;
+        clients::start(workers, shape.before).await?;
+        let (before, request) = ([unloaded, Reading::take(&hardware.hosts)?], self.request(retired));
+        let (leavers, addresses) =
+            (ebb.leavers(&request.scale).await?, ebb.addresses().await.unwrap_or_default());
+        let names = hardware.hosts.iter().map(|host| host.name.clone()).collect();
+        let hosts = slowdown::choose(&options.slow, names, &leavers, &addresses)?;
+        let slowdown = Slowdown {
+            hardware,
+            shape,
+            loss: options.lose.unwrap_or(shape.scarcest()),
+            hosts,
+            leavers,
+            before,
+        };
+        let moved = request.moved.subscribe();
+        tokio::try_join!(Resize::shrink(ebb, workers, request), slowdown.strike(moved))
+    }
+
     async fn start_workers(&self) -> Result<Workers> {
-        let (driver, clients) = (SocketAddr::from((CONTROL_IP, DRIVER_PORT)), self.options.clients);
+        let (driver, clients) = (SocketAddr::from((CONTROL_IP, DRIVER_PORT)), self.shape.clients);
         let (program, line) = (std::env::current_exe()?, format!("worker --driver {driver}"));
         try_join_all((0..clients).map(|number| hardware::start_client(number, &program, &line))).await?;
         Workers::gather(driver, clients).await
@@ -167,7 +205,7 @@ impl Rig<'_> {
             scale += &format!(" --retire {} --zones {}", retired.join(","), self.zones_without(retired));
         }
         let (deletes_pods, limit) = (self.options.deletion, self.options.timeout.0);
-        Shrink { commands: vec![scale.clone()], scale, deletes_pods, limit }
+        Shrink { commands: vec![scale.clone()], scale, deletes_pods, limit, moved: watch::Sender::default() }
     }
 
     /// As even as they can be. Ebb's own choice of the zones that shrink takes no account of retired hosts.

@@ -8,7 +8,11 @@ use clap::{Args, ValueEnum, value_parser};
 use ebb_api::{Period, Size};
 use serde::Serialize;
 
+use super::slowdown::{Loss, Victim};
+
 const MB: u64 = 1_000_000;
+/// The share of an Ethernet frame of 1,514 bytes that TCP can fill.
+const PAYLOAD: f64 = 1448.0 / 1514.0;
 /// What a machine's file system and its member's log take.
 const BYTES_BESIDE_THE_DATA: u64 = 150 * MB;
 
@@ -18,32 +22,37 @@ enum Preset {
     Links,
     /// Links of 10 Gbit/s, and disks of 250 MB/s
     Disks,
+    /// 20 small members, with links of 8 MB/s and no large shard
+    LightLinks,
+    /// The same, with disks of 12 MB/s instead
+    LightDisks,
 }
 
 #[derive(Args)]
 pub struct Options {
     /// What limits the shrink
     preset: Preset,
-    /// Members before, each on a machine of its own, in 5 zones
-    #[arg(long, default_value_t = 10, value_name = "N", value_parser = value_parser!(u32).range(10..=200))]
-    members: u32,
+    /// Members before, each on a machine of its own, in 5 zones [default: 10, or 20 if light]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(10..=200))]
+    members: Option<u32>,
     /// Members after [default: three fifths]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(5..))]
     to: Option<u32>,
-    #[arg(long, default_value_t = 64, value_name = "N", value_parser = value_parser!(u32).range(1..))]
-    shards: u32,
+    /// [default: 64, or 256 if light]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    shards: Option<u32>,
     /// Spread over all shards, before replication [default: 1GB, or 16MB with --quick]
     #[arg(long, value_name = "SIZE")]
     data: Option<Size>,
-    /// How many shards are made large
-    #[arg(long, default_value_t = 1, value_name = "N")]
-    large_shards: u32,
+    /// How many shards are made large [default: 1, or 0 if light]
+    #[arg(long, value_name = "N")]
+    large_shards: Option<u32>,
     /// What each of those gets besides [default: 2.9GB, or 16MB with --quick]
     #[arg(long, value_name = "SIZE")]
     large_size: Option<Size>,
-    /// Of the data that the load leaves alone. Smaller values take longer to write, to check and to compare
-    #[arg(long, default_value = "1KiB", value_name = "SIZE")]
-    value_size: Size,
+    /// Of the data that the load leaves alone. Smaller values take longer to write, to check and to compare [default: 1KiB, or 16KiB if light]
+    #[arg(long, value_name = "SIZE")]
+    value_size: Option<Size>,
     /// Retire this many hosts of the first large shard, since Ebb would choose emptier ones [default: 2, or as many as leave]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(..=3))]
     retire: Option<u32>,
@@ -56,12 +65,18 @@ pub struct Options {
     /// What the link of the first retired host carries instead
     #[arg(long, value_name = "SIZE")]
     pub(super) slow_leaver: Option<Size>,
-    /// Writes a second. A fifth as many reads are added [default: 5000, or 300 with --quick]
+    /// Slow these machines once 30% of the bytes have moved
+    #[arg(long, value_name = "WHO", value_delimiter = ',')]
+    pub(super) slow: Vec<Victim>,
+    /// What they lose [default: the link or the disk, whichever limits the shrink]
+    #[arg(long, value_name = "WHAT", requires = "slow")]
+    pub(super) lose: Option<Loss>,
+    /// Writes a second. A fifth as many reads are added [default: 5000, or 1500 if light, or 300 with --quick]
     #[arg(long, value_name = "N")]
     rate: Option<u64>,
-    /// How many addresses the load comes from
-    #[arg(long, default_value_t = 3, value_name = "N", value_parser = value_parser!(u32).range(1..=50))]
-    pub(super) clients: u32,
+    /// How many addresses the load comes from [default: 3, or 5 if light]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=50))]
+    clients: Option<u32>,
     /// Delete every pod at half the bytes
     #[arg(long)]
     pub(super) deletion: bool,
@@ -99,6 +114,7 @@ pub struct Shape {
     pub value_bytes: u64,
     pub link_rate: u64,
     pub disk_rate: u64,
+    pub clients: u32,
     pub writes_per_second: u64,
     pub before: Duration,
 }
@@ -111,25 +127,32 @@ impl Options {
     pub(super) fn shape(&self, quick: bool) -> Result<Shape> {
         let sized = |full: u64, small: u64| if quick { small } else { full };
         let bytes = |given: Option<Size>, default| given.map_or(default, |Size(bytes)| bytes);
-        let (members, to) = (self.members, self.to.unwrap_or(self.members * 3 / 5));
+        let is_light = matches!(self.preset, Preset::LightLinks | Preset::LightDisks);
+        let weighed = |full: u32, light: u32| if is_light { light } else { full };
+        let members = self.members.unwrap_or(weighed(10, 20));
+        let (to, large_shards) =
+            (self.to.unwrap_or(members * 3 / 5), self.large_shards.unwrap_or(weighed(1, 0)));
         ensure!(to < members, "--to must be under --members, which is {members}");
         let (link_rate, disk_rate) = match self.preset {
             Preset::Links => (125 * MB, 1000 * MB),
             Preset::Disks => (1250 * MB, 250 * MB),
+            Preset::LightLinks => (8 * MB, 100 * MB),
+            Preset::LightDisks => (100 * MB, 12 * MB),
         };
         let shape = Shape {
             members,
             to,
-            retired: self.retire.unwrap_or(if self.large_shards > 0 { (members - to).min(2) } else { 0 }),
-            shards: self.shards,
+            retired: self.retire.unwrap_or(if large_shards > 0 { (members - to).min(2) } else { 0 }),
+            shards: self.shards.unwrap_or(weighed(64, 256)),
             data_bytes: bytes(self.data, sized(1000, 16) * MB),
-            large_shards: self.large_shards,
+            large_shards,
             large_bytes: bytes(self.large_size, sized(2900, 16) * MB),
-            value_bytes: self.value_size.0,
+            value_bytes: bytes(self.value_size, weighed(1 << 10, 16 << 10).into()),
             link_rate: bytes(self.link, link_rate),
             disk_rate: bytes(self.disk, disk_rate),
-            writes_per_second: self.rate.unwrap_or(sized(5000, 300)),
-            before: Duration::from_secs(sized(10, 2)),
+            clients: self.clients.unwrap_or(weighed(3, 5)),
+            writes_per_second: self.rate.unwrap_or(sized(weighed(5000, 1500).into(), 300)),
+            before: Duration::from_secs(sized(weighed(10, 5).into(), 2)),
         };
         ensure!(shape.retired <= members - to, "--retire can't be more than the {} that leave", members - to);
         ensure!(shape.retired > 0 || self.slow_leaver.is_none(), "--slow-leaver needs --retire 1 or more");
@@ -143,6 +166,15 @@ impl Options {
 }
 
 impl Shape {
+    /// The most that a machine can take in.
+    pub fn copy_rate(&self) -> f64 {
+        (self.link_rate as f64 * PAYLOAD).min(self.disk_rate as f64)
+    }
+
+    pub fn scarcest(&self) -> Loss {
+        if self.link_rate <= self.disk_rate { Loss::Link } else { Loss::Disk }
+    }
+
     /// Leavers keep their replicas until the end, so each one that moves is there twice.
     fn bytes_needed(&self) -> f64 {
         let moved = 3.0 * f64::from(self.members - self.to) / f64::from(self.members);
