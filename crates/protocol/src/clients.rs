@@ -141,6 +141,7 @@ pub enum ClientNews {
 
 /// Rates are requests a second.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "SentUsage", into = "SentUsage")]
 pub struct Usage {
     pub table_version: u64,
     /// All that have a connection. The rate is at least 1 if they have sent a request over one.
@@ -149,6 +150,58 @@ pub struct Usage {
     pub other_rate: u32,
     /// The spec's `minMembers`.
     pub min_members: Option<u32>,
+    /// `None` from a gateway that has few requests, or is of release 0.6.0.
+    pub strain: Option<Strain>,
+}
+
+impl Usage {
+    /// Of the clients that it names.
+    pub fn rate(&self) -> u64 {
+        self.clients.iter().map(|(_, rate)| u64::from(*rate)).sum()
+    }
+}
+
+/// How a gateway's worst event loop has kept up since the last report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Strain {
+    /// The mean time for which a request or a reply waited before the loop could notice it.
+    pub lag_millis: u8,
+    /// The share of the time in which the loop had work, and no processor.
+    pub starved_percent: u8,
+}
+
+/// Format 3 has no field for a strain. So it goes last among the clients, as an idle group that no address is in, which
+/// release 0.6.0 passes on and ignores.
+#[derive(Serialize, Deserialize)]
+struct SentUsage {
+    table_version: u64,
+    clients: Vec<(Clients, u32)>,
+    other_rate: u32,
+    min_members: Option<u32>,
+}
+
+/// Marks that group's high byte, whose other bits hold the percentage.
+const STRAIN_MARK: u8 = 0x80;
+const _: () = assert!(GROUPS <= u16::from_be_bytes([STRAIN_MARK, 0]));
+
+impl From<Usage> for SentUsage {
+    fn from(Usage { table_version, mut clients, other_rate, min_members, strain }: Usage) -> Self {
+        let group = |it: Strain| u16::from_be_bytes([STRAIN_MARK | it.starved_percent, it.lag_millis]);
+        clients.extend(strain.map(|it| (Clients::Group(group(it)), 0)));
+        Self { table_version, clients, other_rate, min_members }
+    }
+}
+
+impl From<SentUsage> for Usage {
+    fn from(SentUsage { table_version, mut clients, other_rate, min_members }: SentUsage) -> Self {
+        let strain = clients.last().and_then(|last| {
+            let &(Clients::Group(group), 0) = last else { return None };
+            let [high, lag_millis] = group.to_be_bytes();
+            Some(Strain { lag_millis, starved_percent: high.checked_sub(STRAIN_MARK)? })
+        });
+        clients.pop_if(|_| strain.is_some());
+        Self { table_version, clients, other_rate, min_members, strain }
+    }
 }
 
 /// Rendezvous hashing: an address prefers the member with the lowest. All releases must agree on it.
@@ -165,4 +218,24 @@ fn hash(address: IpAddr, seed: u64) -> u64 {
         IpAddr::V6(address) => address,
     };
     xxh3_64_with_seed(&address.octets(), seed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_strain_passes_through_the_last_release_as_an_idle_group_that_no_address_is_in() {
+        let clients = vec![(Clients::Group(GROUPS - 1), 0)];
+        for strain in
+            [[0, 0], [255, 100]].map(|[lag_millis, starved_percent]| Strain { lag_millis, starved_percent })
+        {
+            let usage = Usage { clients: clients.clone(), strain: Some(strain), ..Usage::default() };
+            let bytes = postcard::to_stdvec(&usage).unwrap();
+            let as_read_before: SentUsage = postcard::from_bytes(&bytes).unwrap();
+            assert!(matches!(as_read_before.clients[..], [_, (Clients::Group(GROUPS..), 0)]));
+            assert_eq!(postcard::from_bytes::<Usage>(&bytes).unwrap(), usage);
+        }
+        assert_eq!(Usage::from(SentUsage::from(Usage { clients, ..Usage::default() })).strain, None);
+    }
 }

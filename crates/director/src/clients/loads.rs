@@ -1,10 +1,12 @@
-//! What the hosts' gateways have said of their clients.
+//! What the hosts' gateways have said of their clients, and how those hosts cope.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::clients::{REPEAT_USAGE_EVERY, Usage};
+use ebb_protocol::waits::Load;
 use ebb_protocol::{MemberId, Time};
 
+use super::coping::Coping;
 use crate::roster::Roster;
 
 /// A gateway outlives its host's pods, so its last word stands for a while.
@@ -16,11 +18,18 @@ pub(crate) struct GatewayLoads {
     usage: BTreeMap<usize, (Usage, Time)>,
     /// Whether each member's gateway takes clients, for those that have said.
     presence: BTreeMap<MemberId, bool>,
+    coping: Coping,
 }
 
 impl GatewayLoads {
     pub fn note_usage(&mut self, host: usize, usage: Usage, now: Time) {
+        let others = self.usage.iter().filter(|(at, _)| **at != host).map(|(_, (usage, _))| usage);
+        self.coping.note_usage(host, &usage, others, now);
         self.usage.insert(host, (usage, now));
+    }
+
+    pub fn note_load(&mut self, member: MemberId, load: Load) {
+        self.coping.note_load(member, load);
     }
 
     pub fn note_presence(&mut self, member: MemberId, is_present: bool) {
@@ -30,6 +39,16 @@ impl GatewayLoads {
     pub fn forget_old(&mut self, roster: &Roster, now: Time) {
         self.usage.retain(|_, (_, at)| now < *at + REPEAT_USAGE_EVERY * MISSED_REPEATS);
         self.presence.retain(|member, _| roster.get(*member).is_some());
+        self.coping.forget_old(roster, |host| self.usage.contains_key(&host), now);
+    }
+
+    /// Whether the host's gateway [can't keep up](super::coping) for lack of processors.
+    pub fn is_behind(&self, host: usize) -> bool {
+        self.coping.is_behind(host)
+    }
+
+    pub fn slow_hosts(&self, roster: &Roster) -> BTreeSet<usize> {
+        self.coping.slow_hosts(roster).collect()
     }
 
     pub fn all(&self) -> impl Iterator<Item = (usize, &Usage)> {

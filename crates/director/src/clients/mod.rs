@@ -1,7 +1,7 @@
 //! Keeps the [table of clients](ebb_protocol::clients), which places each address at a gateway by load.
 //!
 //! A gateway's host pays for all its clients' packets. So a new address gets the least loaded gateway among the hosts
-//! that the usual shrink keeps, while its first connection waits. After that it changes its gateway only in two ways:
+//! that the usual shrink keeps and that aren't [slow](coping), while its first connection waits. After that it changes its gateway only in two ways:
 //!
 //! - Its gateway is away or gone, and its standby takes over. Gateways do that by themselves.
 //! - It is handed on, in two steps. The first names its next gateway and its former one. The second follows once those
@@ -9,6 +9,8 @@
 //!
 //! No answer rests on the table. Gateways keep a client's order through any change of its gateway.
 
+mod coping;
+mod evacuation;
 mod loads;
 mod relief;
 mod tally;
@@ -19,10 +21,11 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
-use ebb_protocol::clients::{Clients, MOST_ADDRESSES, Place, Usage};
+use ebb_protocol::clients::{Clients, MOST_ADDRESSES, Place};
 use ebb_protocol::format::Feature;
 use ebb_protocol::{MemberId, Time};
 
+use self::evacuation::Evacuations;
 pub(crate) use self::loads::GatewayLoads;
 use self::relief::{Moves, relieve, use_growth};
 use self::tally::{Among, CONNECTED, Served, Tally};
@@ -75,6 +78,7 @@ pub(crate) struct ClientPlacement {
     overloaded_since: BTreeMap<usize, Time>,
     is_to_rebalance: bool,
     unreached: Unreached,
+    evacuations: Evacuations,
 }
 
 impl ClientPlacement {
@@ -91,10 +95,12 @@ impl ClientPlacement {
         self.next_review = if now >= self.settled_at { now } else { self.next_review };
     }
 
-    /// Notes a gateway's report, which may be the last that a move was waiting for.
-    pub fn note_usage(&mut self, host: usize, usage: &Usage, now: Time) {
-        self.unreached.note_usage(host, usage);
-        self.next_review = if self.is_moving { now } else { self.next_review };
+    /// Notes a gateway's report, which may be the last that a move was waiting for, or call for one.
+    pub fn note_usage(&mut self, host: usize, gateways: &GatewayLoads, now: Time) {
+        gateways.of(host).inspect(|usage| self.unreached.note_usage(host, usage));
+        if self.is_moving || gateways.is_behind(host) {
+            self.next_review = now;
+        }
     }
 
     pub fn note_applied(&mut self) {
@@ -130,13 +136,18 @@ impl ClientPlacement {
         }
         self.placed_at.retain(|_, at| now < *at + NEW_FOR);
         let mut tally = Tally::take(view, |clients| self.placed_at.contains_key(&clients));
+        self.evacuations.count_arrivals(&mut tally, now);
         let (mut changes, mut is_spread) = (Changes::new(), !view.map.clients.is_open());
         self.add_entries(view, &mut tally, &mut changes);
         if is_due {
             self.drop_unused(view, &mut changes);
             follow_members(view, &mut tally, &mut changes);
+            replace_slow_standbys(view, &mut tally, &mut changes);
             self.finish_moves(view, &mut changes);
-            if now >= self.settled_at {
+            if !self.is_moving {
+                self.evacuate(view, &mut tally, &mut changes);
+            }
+            if now >= self.settled_at && !self.is_moving {
                 let is_asked = std::mem::take(&mut self.is_to_rebalance);
                 self.begin_moves(view, tally, is_asked, &mut changes);
                 is_spread |= is_asked;
@@ -189,8 +200,7 @@ impl ClientPlacement {
         }
         for address in std::mem::take(&mut self.unplaced).into_keys() {
             let Some(clients) = new_entry(address, changes) else { continue };
-            let gateway =
-                [Among::Stayers, Among::All].into_iter().find_map(|it| tally.least_loaded(clients, it));
+            let gateway = tally.best_for(clients);
             let served = Served { clients, weight: tally.typical };
             changes.insert(clients, Some(gateway.map(|it| tally.place(served, it)).unwrap_or_default()));
             self.placed_at.insert(clients, view.now);
@@ -236,6 +246,13 @@ impl ClientPlacement {
         self.overloaded_since.clear();
     }
 
+    /// Waits neither for earlier moves to settle, nor for members that are away: clients suffer meanwhile.
+    fn evacuate(&mut self, view: View, tally: &mut Tally, changes: &mut Changes) {
+        let may_move = |it| view.map.clients.places.contains_key(&it) && !changes.contains_key(&it);
+        let moves = self.evacuations.moves(view, tally, may_move);
+        self.note_moves(view, moves, "their gateway's host is short of processors", changes);
+    }
+
     fn begin_moves(&mut self, view: View, mut tally: Tally, is_asked: bool, changes: &mut Changes) {
         let (now, table) = (view.now, &view.map.clients);
         self.moved_at.retain(|_, at| now < *at + BETWEEN_MOVES_OF_AN_ADDRESS);
@@ -243,7 +260,7 @@ impl ClientPlacement {
         // While members are away, some clients are only at their standbys, and no load is as it will be.
         let is_calm = view.map.active_members().all(|it| view.roster.is_up(it) || view.map.members[&it].lost);
         let unreached = self.unreached.moves(view, &mut tally);
-        self.note_moves(unreached, now, changes);
+        self.note_moves(view, unreached, "they never connect to their gateway", changes);
         if is_asked {
             tally.send_strays_home(view);
         } else if !is_calm {
@@ -279,14 +296,16 @@ impl ClientPlacement {
             let is_unmoved = |clients| may_move(clients) && moves.iter().all(|(moved, _)| *moved != clients);
             moves.extend(use_growth(&mut tally, view.map.newest_gateway, is_unmoved));
         }
-        self.note_moves(moves, now, changes);
+        let why = if is_asked { "a rebalance was asked for" } else { "their gateway has too many requests" };
+        self.note_moves(view, moves, why, changes);
     }
 
-    fn note_moves(&mut self, moves: Moves, now: Time, changes: &mut Changes) {
+    fn note_moves(&mut self, view: View, moves: Moves, why: &str, changes: &mut Changes) {
         for (clients, place) in moves {
-            tracing::info!(?clients, ?place, "handing clients on");
+            let strain = place.former.and_then(|it| view.gateways.of(view.roster.get(it)?.host)?.strain);
+            tracing::info!(?clients, ?place, ?strain, "handing clients on, since {why}");
             self.is_moving = true;
-            self.moved_at.insert(clients, now);
+            self.moved_at.insert(clients, view.now);
             changes.insert(clients, Some(place));
         }
     }
@@ -309,9 +328,7 @@ fn follow_members(view: View, tally: &mut Tally, changes: &mut Changes) {
             is_gone(member).then_some(())?;
             let served_at = served_at.get_or_insert_with(|| tally.serving_hosts());
             let at_the_standby = place.standby.and_then(|it| on_host_of(tally, it));
-            at_the_standby
-                .or_else(|| tally.on(*served_at.get(&clients)?))
-                .or_else(|| tally.least_loaded(clients, Among::Stayers))
+            at_the_standby.or_else(|| tally.on(*served_at.get(&clients)?)).or_else(|| tally.best_for(clients))
         });
         let Some(gateway) = gateway else { continue };
         let standby = standby.filter(|it| view.roster.members[it].host != gateway.host);
@@ -321,10 +338,26 @@ fn follow_members(view: View, tally: &mut Tally, changes: &mut Changes) {
     }
 }
 
+/// Gateways send clients to their standby by themselves, as in a shrink, so a slow one is replaced beforehand. That would
+/// move any clients that are there already.
+fn replace_slow_standbys(view: View, tally: &mut Tally, changes: &mut Changes) {
+    let on_host_of = |tally: &Tally, member: Option<MemberId>| tally.on(view.roster.get(member?)?.host);
+    for (&clients, &place) in &view.map.clients.places {
+        let Some(old) = on_host_of(tally, place.standby).filter(|it| it.is_slow) else { continue };
+        let Some(gateway) = on_host_of(tally, place.gateway) else { continue };
+        let is_there = tally.served[&old.host].iter().any(|it| it.clients == clients);
+        if !is_there && place.former.is_none() && !changes.contains_key(&clients) {
+            let new = tally.add_standby(clients, tally.typical, gateway);
+            if on_host_of(tally, new).is_some_and(|it| !it.is_slow) {
+                changes.insert(clients, Some(Place { standby: new, ..place }));
+            }
+        }
+    }
+}
+
 impl View<'_> {
     /// The requests a second that the gateway of the member's host takes for this cluster.
     pub fn gateway_rate(self, member: MemberId) -> u64 {
-        let usage = self.roster.get(member).and_then(|it| self.gateways.of(it.host));
-        usage.into_iter().flat_map(|it| &it.clients).map(|(_, rate)| u64::from(*rate)).sum()
+        self.roster.get(member).and_then(|it| self.gateways.of(it.host)).map_or(0, |it| it.rate())
     }
 }

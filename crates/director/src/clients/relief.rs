@@ -29,7 +29,7 @@ pub(super) fn relieve(
         let (load, to) = (tally.load(gateway.host), tally.least_loaded(served.clients, among)?);
         if load <= mean.min(most) {
             break;
-        } else if tally.load(to.host) + served.weight <= most.min(load - 1) {
+        } else if !to.is_slow && tally.load(to.host) + served.weight <= most.min(load - 1) {
             moves.push(hand_on(&mut tally, served, gateway, to));
         }
     }

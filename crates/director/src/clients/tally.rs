@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::MemberId;
-use ebb_protocol::clients::{Clients, Place, rank};
+use ebb_protocol::clients::{Clients, Place, Strain, rank};
 use ebb_protocol::seniority::{usual_size, usual_stayers};
 
 use crate::facts::View;
@@ -22,6 +22,8 @@ pub(super) struct Gateway {
     /// The usual shrink keeps its host.
     pub stays: bool,
     pub coordinates: bool,
+    /// Its host is short of processors, so it gets clients only if no other can.
+    pub is_slow: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,6 +48,8 @@ pub(super) struct Served {
 #[derive(Clone, Default)]
 pub(super) struct Tally {
     pub gateways: Vec<Gateway>,
+    /// Those that [can't keep up](super::coping). Their members may be sidelined.
+    pub behind: Vec<(Gateway, Strain)>,
     /// The heaviest first.
     pub served: BTreeMap<usize, Vec<Served>>,
     /// What clients are taken to weigh until they have been measured.
@@ -58,7 +62,11 @@ pub(super) struct Tally {
 
 impl Tally {
     pub fn take(view: View, is_new: impl Fn(Clients) -> bool) -> Self {
-        let mut tally = Self { gateways: gateways(view), ..Self::default() };
+        let mut gateways = gateways(view);
+        let behind = gateways.iter().filter(|it| view.gateways.is_behind(it.host));
+        let behind = behind.filter_map(|it| Some((*it, view.gateways.of(it.host)?.strain?))).collect();
+        gateways.retain(|it| !view.health.is_kept_out(it.member));
+        let mut tally = Self { gateways, behind, ..Self::default() };
         let host = |member: Option<MemberId>| Some(view.roster.get(member?)?.host);
         let (mut weights, mut mostly_at) = (BTreeMap::<Clients, u64>::new(), BTreeMap::new());
         for (at, usage) in view.gateways.all() {
@@ -116,20 +124,27 @@ impl Tally {
         self.loads.get(&host).copied().unwrap_or(0)
     }
 
+    /// The gateways of slow hosts are only among all.
     pub fn among(&self, among: Among) -> impl Iterator<Item = Gateway> {
         self.gateways.iter().copied().filter(move |it| match among {
+            Among::All => true,
+            _ if it.is_slow => false,
             Among::Stayers => it.stays,
             Among::After(member) => it.member > member,
             Among::StayersOrAfter(member) => it.stays || it.member > member,
-            Among::All => true,
         })
     }
 
     pub fn least_loaded(&self, clients: Clients, among: Among) -> Option<Gateway> {
-        let least = self.among(among).map(|it| self.load(it.host)).min()?;
-        self.among(among).filter(|it| self.load(it.host) == least).min_by_key(|it| {
+        let burden = |it: &Gateway| (it.is_slow, self.load(it.host));
+        let least = self.among(among).map(|it| burden(&it)).min()?;
+        self.among(among).filter(|it| burden(it) == least).min_by_key(|it| {
             (!it.stays, self.zone_loads[&it.zone], self.standby_load(it), rank(clients, it.member))
         })
+    }
+
+    pub fn best_for(&self, clients: Clients) -> Option<Gateway> {
+        [Among::Stayers, Among::All].into_iter().find_map(|it| self.least_loaded(clients, it))
     }
 
     /// Chooses the standby, and counts the clients at both.
@@ -145,20 +160,21 @@ impl Tally {
     pub fn add_standby(&mut self, clients: Clients, weight: u64, gateway: Gateway) -> Option<MemberId> {
         let standby = self.among(Among::All).filter(|it| it.host != gateway.host).min_by_key(|it| {
             let load = self.load(it.host) + self.standby_load(it);
-            (it.zone == gateway.zone, !it.stays, load, rank(clients, it.member))
+            (it.zone == gateway.zone, it.is_slow, !it.stays, load, rank(clients, it.member))
         })?;
         *self.standby_loads.entry(standby.host).or_default() += weight;
         Some(standby.member)
     }
 
-    fn add(&mut self, weight: u64, gateway: Gateway) {
+    pub fn add(&mut self, weight: u64, gateway: Gateway) {
         *self.loads.entry(gateway.host).or_default() += weight;
         *self.zone_loads.entry(gateway.zone).or_default() += weight;
     }
 
     pub fn take_away(&mut self, weight: u64, gateway: Gateway) {
         self.loads.entry(gateway.host).and_modify(|load| *load -= weight);
-        self.zone_loads.entry(gateway.zone).and_modify(|load| *load -= weight);
+        // A gateway whose member is sidelined adds nothing to its zone.
+        self.zone_loads.entry(gateway.zone).and_modify(|load| *load = load.saturating_sub(weight));
     }
 
     pub fn serving_hosts(&self) -> BTreeMap<Clients, usize> {
@@ -179,14 +195,16 @@ fn gateways(view: View) -> Vec<Gateway> {
     let stayers = stayers(view);
     let coordinators =
         Vec::from_iter(view.map.voters.iter().filter_map(|it| Some(view.roster.get(*it)?.host)));
-    let is_fit = |id: &MemberId| view.gateways.is_fit(view.roster, *id) && !view.health.is_kept_out(*id);
+    let (is_fit, slow) =
+        (|id: &MemberId| view.gateways.is_fit(view.roster, *id), view.gateways.slow_hosts(view.roster));
     let gateway = |member| {
         let presence = &view.roster.members[&member];
         let (stays, coordinates) = (stayers.contains(&member), coordinators.contains(&presence.host));
-        Gateway { member, host: presence.host, zone: presence.zone, stays, coordinates }
+        let is_slow = slow.contains(&presence.host);
+        Gateway { member, host: presence.host, zone: presence.zone, stays, coordinates, is_slow }
     };
     let mut gateways = Vec::from_iter(view.map.active_members().filter(is_fit).map(gateway));
-    gateways.sort_by_key(|it| (it.host, !it.stays, it.member));
+    gateways.sort_by_key(|it| (it.host, view.health.is_kept_out(it.member), !it.stays, it.member));
     gateways.dedup_by_key(|it| it.host);
     gateways
 }

@@ -66,7 +66,7 @@ impl Unreached {
             let others = tally.among(Among::All).filter(|it| is_untried(it.host));
             let to = gateway_of(place.standby)
                 .filter(|it| is_untried(it.host))
-                .or_else(|| others.min_by_key(|it| (!it.stays, tally.load(it.host))));
+                .or_else(|| others.min_by_key(|it| (it.is_slow, !it.stays, tally.load(it.host))));
             if let Some(to) = to.filter(|_| left.len() < MOST_MOVES) {
                 left.push(host);
                 *moved_at = now;

@@ -327,6 +327,7 @@ impl Director {
 
     fn on_heartbeat(&mut self, map: &ClusterMap, member: MemberId, heartbeat: Heartbeat) {
         self.hearing.heard.insert(member);
+        self.facts.gateways.note_load(member, heartbeat.waits.load);
         self.facts.health.note_heartbeat(self.facts.now, &self.facts.roster, member, heartbeat.waits);
         let Some(presence) = self.facts.roster.get_mut(member) else { return };
         presence.clock_jump = heartbeat.clock_jump;

@@ -1,12 +1,14 @@
 //! Client addresses are placed by load, and move only when that is worth it.
 
+mod slow_hosts;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use ebb_director::Settings;
 use ebb_protocol::MemberId;
-use ebb_protocol::clients::{ClientNews, ClientTable, Clients, GROUPS, MOST_ADDRESSES, Place, Usage};
+use ebb_protocol::clients::{ClientNews, ClientTable, Clients, GROUPS, MOST_ADDRESSES, Place, Strain, Usage};
 use ebb_protocol::control::Report;
 use ebb_protocol::format::{Feature, Features};
 
@@ -23,6 +25,7 @@ struct Served {
     /// Connections that have carried requests, and are idle.
     idle: Vec<(IpAddr, MemberId)>,
     min_members: Option<u32>,
+    strains: BTreeMap<MemberId, Strain>,
     moves: usize,
 }
 
@@ -45,6 +48,7 @@ impl Served {
             leaving: BTreeSet::new(),
             idle: Vec::new(),
             min_members: None,
+            strains: BTreeMap::new(),
             moves: 0,
         }
     }
@@ -84,6 +88,7 @@ impl Served {
                 clients: rates.into_iter().collect(),
                 other_rate: 0,
                 min_members: self.min_members,
+                strain: self.strains.get(&member).copied(),
             };
             self.tell(member, ClientNews::Usage(usage));
         }

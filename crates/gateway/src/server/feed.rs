@@ -22,6 +22,7 @@ use tokio::time::{Instant, interval, sleep, timeout, timeout_at};
 
 use super::contacts::{Contacts, Line};
 use super::probe::gap_if_unknown;
+use super::strain::Readings;
 use super::view::{CHECK_IN_EVERY, LONGEST_POLL, Latest, News, Question, View, ViewChanges, Welcome};
 use super::{Members, Role, probe};
 
@@ -283,7 +284,7 @@ async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
         return;
     }
     let (mut members, pulse) = (contacts.members.clone(), watch::Sender::new(Pulse::default()));
-    let mut measured_at = Instant::now();
+    let (mut measured_at, mut readings) = (Instant::now(), Readings::default());
     let (mut tasks, mut checked_in, mut beat) = (JoinSet::new(), BTreeMap::new(), interval(CHECK_IN_EVERY));
     beat.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let slow_spells = watch::Sender::new(BTreeMap::<MemberId, Range<Instant>>::new());
@@ -306,11 +307,12 @@ async fn check_in_with_local_members(contacts: &Arc<Contacts>) {
             Some(_) = tasks.join_next() => {}
             () = contacts.report_is_due.notified() => beat.reset_immediately(),
             _ = beat.tick(), if !(checked_in.is_empty() && contacts.rates.is_empty()) => {
-                if let Some(metrics) = contacts.loops.measure().await {
+                if let Some(totals) = contacts.loops.totals().await {
+                    let (metrics, strain) = (contacts.loops.metrics(), readings.advance(totals));
                     let span = std::mem::replace(&mut measured_at, Instant::now()).elapsed();
                     let table = contacts.outlook.borrow().clients.clone();
                     let usage = contacts.rates.measure(span, &table, contacts.access.cluster, &contacts.dials.rates);
-                    let usage = Usage { min_members: members.borrow().min_members, ..usage };
+                    let usage = Usage { min_members: members.borrow().min_members, strain, ..usage };
                     pulse.send_replace(Pulse { metrics, usage: has_a_table(contacts).then(|| usage.into()) });
                 }
             }
@@ -346,9 +348,9 @@ async fn check_in(
                 let mut reports =
                     Vec::from_iter((!unreachable.is_empty()).then_some(Question::Unreachable(unreachable)));
                 if let Some(usage) = usage {
-                    if reported
-                        .as_ref()
-                        .is_none_or(|(it, at)| *it != usage || now >= *at + REPEAT_USAGE_EVERY)
+                    // The leader counts the measurements that show a strain, so an equal one is news too.
+                    let is_news = |it| !Arc::ptr_eq(it, &usage) && (*it != usage || usage.strain.is_some());
+                    if reported.as_ref().is_none_or(|(it, at)| is_news(it) || now >= *at + REPEAT_USAGE_EVERY)
                     {
                         reports.push(Question::Clients(ClientNews::Usage(Usage::clone(&usage))));
                         reported = Some((usage, now));

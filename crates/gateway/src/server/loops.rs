@@ -5,6 +5,7 @@
 //! is spread evenly over as many loops as the machine can spare. It takes others once those have their own part of the
 //! limit on connections.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -16,6 +17,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::budget::{Budget, USUAL_LOOPS};
 use super::event_loop::{self, EventLoop};
+use super::strain::Totals;
 use super::{Event, Limits, ServiceId};
 
 /// Each loop sends packets of its own to the members, so connections count as a crowd once each usual loop has this many.
@@ -192,7 +194,12 @@ impl Loops {
 
     /// The same, once each loop that is in use has shown that it runs.
     pub async fn measure(&self) -> Option<GatewayMetrics> {
-        self.ask(self.in_use(), Event::Measure).await.map(|_| self.metrics())
+        self.totals().await.map(|_| self.metrics())
+    }
+
+    /// Has each loop that is in use publish its figures, and say how it has kept up.
+    pub async fn totals(&self) -> Option<BTreeMap<LoopId, Totals>> {
+        self.ask(self.in_use(), Event::Measure).await.map(BTreeMap::from_iter)
     }
 }
 

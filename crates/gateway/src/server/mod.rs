@@ -25,6 +25,7 @@ mod service;
 mod slot_map;
 mod spill;
 mod statistics;
+mod strain;
 mod succession;
 mod tcp;
 mod usage;
@@ -174,7 +175,7 @@ enum Event {
     /// Every member that was asked has counted its keys, or is out of reach.
     Counted(Option<view::KeyCount>),
     /// It is to publish its figures.
-    Measure(oneshot::Sender<()>),
+    Measure(oneshot::Sender<(loops::LoopId, strain::Totals)>),
     Inquiry(Inquiry, oneshot::Sender<Findings>),
     Inspected {
         asker: inquiries::Asker,

@@ -114,6 +114,7 @@ impl Rates {
             clients: clients.into_iter().collect(),
             other_rate: ((others / OTHER_RATE_STEP).round() * OTHER_RATE_STEP) as u32,
             min_members: None,
+            strain: None,
         }
     }
 }

@@ -44,6 +44,8 @@ pub struct Timing {
     pub hiccups: f64,
     /// Members whose next heartbeat says that they have waited this long for a core.
     pub starved: BTreeMap<MemberId, Duration>,
+    /// The milliseconds of each heartbeat for which these members' event loops run, and wait for a core.
+    pub processors: BTreeMap<MemberId, [u64; 2]>,
     /// Kept by the model.
     pub copied_at_heartbeat: BTreeMap<MemberId, u64>,
 }
@@ -86,6 +88,9 @@ pub(super) fn waits(world: &mut World<Plain>, me: MemberId) -> Waits {
         bytes: copied,
         busy: HEARTBEAT_INTERVAL * timing.flooded.contains_key(&me).into(),
     };
+    if let Some(&[runs, waits_for_a_core]) = timing.processors.get(&me) {
+        (waits.load.busy, waits.load.starved) = (millis(runs + waits_for_a_core), millis(waits_for_a_core));
+    }
     for record in world.map.records().filter(|record| record.names(me)) {
         let bytes = if timing.bulk_load || timing.hot_shard == Some(record.id) { 5 << 20 } else { 100 };
         // What is logged is also written to a table.

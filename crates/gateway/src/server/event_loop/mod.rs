@@ -33,6 +33,7 @@ use super::admission::Admission;
 use super::budget::{Budget, steps_for_each};
 use super::loops::LoopId;
 use super::service::Service;
+use super::strain::Meter;
 use super::succession::Courier;
 use super::{Event, Limits, ServiceId};
 use crate::connection::{PAUSE, Pulse};
@@ -90,6 +91,7 @@ pub struct EventLoop {
     /// Until then, what it reads may have arrived while it stood still.
     wary_until: Time,
     pulse: Pulse,
+    strain: Meter,
     /// How many requests the client that is being served may start.
     steps: usize,
     logged: FxHashMap<&'static str, Time>,
@@ -135,6 +137,7 @@ impl EventLoop {
             polled_at: Time::ZERO,
             wary_until: Time::ZERO,
             pulse: Pulse::default(),
+            strain: Meter::default(),
             steps: steps_for_each(0),
             logged: FxHashMap::default(),
             scratch: vec![0; LINK_READ_BYTES],
@@ -148,7 +151,8 @@ impl EventLoop {
         loop {
             let due = self.next_turn().into_iter().chain(self.pulse.next_beat(self.is_serving())).min();
             let timeout = due.map(|at| at.saturating_sub(self.sockets.now));
-            batching.note_turn(std::mem::take(&mut self.sockets.replies));
+            let (replies, mut pause) = (std::mem::take(&mut self.sockets.replies), Duration::ZERO);
+            batching.note_turn(replies);
             batching.steer(self.sockets.now, || processors.take_used());
             let turn = batching.turn();
             // One cluster's slow requests are no reason to delay another's.
@@ -156,8 +160,10 @@ impl EventLoop {
                 && timeout != Some(Duration::ZERO)
                 && !self.rounds.is_shared(self.sockets.now)
             {
-                std::thread::sleep((self.sockets.now + turn).saturating_sub(self.started.elapsed()));
+                pause = (self.sockets.now + turn).saturating_sub(self.started.elapsed());
+                std::thread::sleep(pause);
             }
+            let timeout = self.strain.end_turn(self.started.elapsed(), replies, pause, timeout);
             self.take_events(&mut events, timeout);
             std::mem::take(&mut self.accepting).into_iter().for_each(|key| self.accept(key));
             self.sockets.ring_alarms();
@@ -179,6 +185,9 @@ impl EventLoop {
                 assert_eq!(error.kind(), ErrorKind::Interrupted, "cannot wait for sockets: {error}");
             }
             self.read_clock();
+            if !has_paused {
+                self.strain.begin_turn(self.sockets.now);
+            }
             let are_stale =
                 self.sockets.now > std::mem::replace(&mut self.polled_at, self.sockets.now) + PAUSE;
             if are_stale {
@@ -336,7 +345,7 @@ impl EventLoop {
             Event::Measure(asker) => {
                 service.metrics.buffered_bytes = self.sockets.budget.used() as u64;
                 service.publish_metrics();
-                let _ = asker.send(());
+                let _ = asker.send((self.id, self.strain.read()));
             }
         }
     }
