@@ -238,3 +238,19 @@ fn split<'a>(larger: &'a Status, smaller: &Status) -> (Vec<&'a Member>, Vec<&'a 
 fn hosts(members: &[&Member]) -> Vec<String> {
     members.iter().map(|member| member.host.clone()).collect()
 }
+
+#[test]
+fn the_best_rate_is_not_counted_from_a_stale_report() {
+    let sample = |(at, bytes_moved)| {
+        let drain = Drain {
+            bytes_moved,
+            bytes_left: 0,
+            eta_seconds: None,
+            bytes_to_read_back: None,
+            pace_percent: None,
+        };
+        Sample { at, members: 0, sidelined: 0, drain }
+    };
+    let samples = [(0.0, 0), (2.0, 200), (3.0, 200), (4.0, 200), (6.0, 1000), (8.0, 1100)].map(sample).into();
+    assert_eq!(Resize { seconds: 10.0, samples, ..Resize::default() }.best_rate(), 200.0);
+}

@@ -135,23 +135,26 @@ impl Rig<'_> {
         retired: &[String],
     ) -> Result<(Resize, Vec<Slowed>)> {
         let Rig { ebb, hardware, shape, options } = self;
-        let unloaded = Reading::take(&hardware.hosts)?;
         clients::start(workers, shape.before).await?;
-        let (before, request) = ([unloaded, Reading::take(&hardware.hosts)?], self.request(retired));
+        let request = self.request(retired);
         let (leavers, addresses) =
             (ebb.leavers(&request.scale).await?, ebb.addresses().await.unwrap_or_default());
         let names = hardware.hosts.iter().map(|host| host.name.clone()).collect();
         let hosts = slowdown::choose(&options.slow, names, &leavers, &addresses)?;
-        let slowdown = Slowdown {
-            hardware,
-            shape,
-            loss: options.lose.unwrap_or(shape.scarcest()),
-            hosts,
-            leavers,
-            before,
-        };
+        let slowdown =
+            Slowdown { hardware, shape, loss: options.lose.unwrap_or(shape.scarcest()), hosts, leavers };
         let moved = request.moved.subscribe();
-        tokio::try_join!(Resize::shrink(ebb, workers, request), slowdown.strike(moved))
+        let disturb = async {
+            let slowed = slowdown.strike(moved).await?;
+            if let Some(line) = &options.meanwhile {
+                let mut command = Command::new("sh");
+                command.args(["-c", line]).env("EBB", &ebb.program).stdout(std::io::stderr());
+                command.env("SLOWED", slowdown.hosts.join(" ")).env("LEAVERS", slowdown.leavers.join(" "));
+                ensure!(command.kill_on_drop(true).status().await?.success(), "`{line}` failed");
+            }
+            Ok(slowed)
+        };
+        tokio::try_join!(Resize::shrink(ebb, workers, request), disturb)
     }
 
     async fn start_workers(&self) -> Result<Workers> {

@@ -71,7 +71,10 @@ pub struct Options {
     /// What they lose [default: the link or the disk, whichever limits the shrink]
     #[arg(long, value_name = "WHAT", requires = "slow")]
     pub(super) lose: Option<Loss>,
-    /// Writes a second. A fifth as many reads are added [default: 5000, or 1500 if light, or 300 with --quick]
+    /// At that moment, also run this shell command, which must succeed. It gets $EBB, $EBB_HOME, and hosts' names in $SLOWED and $LEAVERS
+    #[arg(long, value_name = "COMMAND")]
+    pub(super) meanwhile: Option<String>,
+    /// Writes a second. A fifth as many reads are added [default: 5000, or 1500 and 500 if light, or 300 with --quick]
     #[arg(long, value_name = "N")]
     rate: Option<u64>,
     /// How many addresses the load comes from [default: 3, or 5 if light]
@@ -139,6 +142,12 @@ impl Options {
             Preset::LightLinks => (8 * MB, 100 * MB),
             Preset::LightDisks => (100 * MB, 12 * MB),
         };
+        let writes_per_second = match self.preset {
+            Preset::Links | Preset::Disks => 5000,
+            Preset::LightLinks => 1500,
+            // Each sync writes whole blocks, so more would fill a slowed disk with no copies at all.
+            Preset::LightDisks => 500,
+        };
         let shape = Shape {
             members,
             to,
@@ -151,7 +160,7 @@ impl Options {
             link_rate: bytes(self.link, link_rate),
             disk_rate: bytes(self.disk, disk_rate),
             clients: self.clients.unwrap_or(weighed(3, 5)),
-            writes_per_second: self.rate.unwrap_or(sized(weighed(5000, 1500).into(), 300)),
+            writes_per_second: self.rate.unwrap_or(sized(writes_per_second, 300)),
             before: Duration::from_secs(sized(weighed(10, 5).into(), 2)),
         };
         ensure!(shape.retired <= members - to, "--retire can't be more than the {} that leave", members - to);

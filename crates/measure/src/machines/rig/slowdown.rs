@@ -57,7 +57,8 @@ pub struct Slowed {
     pub leaves: bool,
     /// What it is left with, if it lost processors.
     pub cores: Option<f64>,
-    /// The bytes of copies that it could still take in a second.
+    /// The bytes of copies that its caps still let in in a second. Fewer processors set no such limit,
+    /// since a busy host does more with each turn.
     pub copy_rate: f64,
 }
 
@@ -95,8 +96,6 @@ pub struct Slowdown<'a> {
     pub loss: Loss,
     pub hosts: Vec<String>,
     pub leavers: Vec<String>,
-    /// Two readings under the clients' load alone.
-    pub before: [Reading; 2],
 }
 
 impl Slowdown<'_> {
@@ -104,6 +103,7 @@ impl Slowdown<'_> {
     pub async fn strike(&self, mut moved: watch::Receiver<f64>) -> Result<Vec<Slowed>> {
         let mut readings = Vec::new();
         for share in [MEASURED_FROM, MOVED_BY_THEN] {
+            // The two readings must be of different moments, even if one report passes both shares.
             if moved.changed().await.is_err() || moved.wait_for(|moved| *moved >= share).await.is_err() {
                 return Ok(Vec::new());
             }
@@ -119,7 +119,7 @@ impl Slowdown<'_> {
     async fn slow(&self, name: &String, drain: &[Reading]) -> Result<Slowed> {
         let (index, host) =
             self.hardware.hosts.iter().find_position(|it| it.name == *name).expect("it is one of them");
-        let (mut shape, mut cores, mut by_processors) = (*self.shape, None, f64::MAX);
+        let (mut shape, mut cores) = (*self.shape, None);
         let kept = |rate: u64| (rate as f64 * RATE_KEPT) as u64;
         match self.loss {
             Loss::Link => {
@@ -131,19 +131,34 @@ impl Slowdown<'_> {
                 self.hardware.cap_disk(host, shape.disk_rate)?;
             }
             Loss::Processors => {
-                let [for_clients, used] = [&self.before[..], drain]
-                    .map(|it| it[1].rate_since(&it[0], index, |it| it.processor_nanos) / 1e9);
+                let used = drain[1].rate_since(&drain[0], index, |it| it.processor_nanos) / 1e9;
                 let left = *cores.insert(used / BUSY_IN_A_DRAIN * PROCESSORS_KEPT);
                 host.processors.limit(left)?;
-                // Copies get what the clients leave, at the cost for each byte that they had so far.
-                let share = (left - for_clients).max(0.0) / (used - for_clients).max(f64::EPSILON);
-                by_processors = share * drain[1].rate_since(&drain[0], index, |it| it.received);
-                note(&format!("{name} used {for_clients:.3} cores, then {used:.3}, and keeps {left:.3}"));
+                note(&format!("{name} was using {used:.3} cores, and keeps {left:.3}"));
             }
         }
         let leaves = self.leavers.contains(name);
         note(&format!("Slowed {name}, which {}", if leaves { "leaves" } else { "stays" }));
-        let copy_rate = shape.copy_rate().min(by_processors);
-        Ok(Slowed { when: Instant::now(), host: name.clone(), leaves, cores, copy_rate })
+        Ok(Slowed { when: Instant::now(), host: name.clone(), leaves, cores, copy_rate: shape.copy_rate() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_victim_is_a_different_host_of_its_kind() {
+        let hosts = Vec::from_iter((0..20).map(|number| number.to_string()));
+        let (leavers, served) = (&hosts[12..], &hosts[..10]);
+        let address = |hosts: &[String]| Address { address: [10, 0, 0, 1].into(), hosts: hosts.into() };
+        let addresses = [address(served), address(&hosts[3..4])];
+        let chosen = |victims: &[Victim]| choose(victims, hosts.clone(), leavers, &addresses);
+
+        assert_eq!(chosen(&[Victim::Gateway]).unwrap(), ["3"]);
+        assert_eq!(chosen(&[Victim::Receiver; 2]).unwrap().iter().sorted().join(" "), "10 11");
+        let tenth = chosen(&[Victim::Tenth]).unwrap();
+        assert_eq!(tenth.iter().map(|host| leavers.contains(host)).collect_vec(), [false, true]);
+        assert!(chosen(&[Victim::Leaver; 9]).is_err());
     }
 }
