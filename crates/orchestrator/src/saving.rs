@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use ebb_api::{Objects, RecordKey, Request, Serial};
+use ebb_api::{Objects, RecordKey, Reply, Request, Serial, Uid};
 use ebb_protocol::COPIES;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{
     lookup::{absent_keepers, advice_on_keepers},
@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// How long a request waits for a keeper that doesn't report.
 const SILENCE: Duration = Duration::from_secs(3);
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
+/// How long an agent's question about a folder waits for the keepers. The proof that it rests on lapses meanwhile.
+const DELETION_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Service {
     /// Returns once a request outlives the store, or else with what to tell the person who made it.
@@ -61,6 +63,30 @@ impl Service {
         self.issuer.note_hosts().await.map_err(|error| unsaved(error.message))
     }
 
+    /// Asks whether a folder may go, as soon as the keepers have saved what the answer rests on. A destruction that empties
+    /// hosts changes the keepers twice, and each "not yet" would make the agent sleep and begin again.
+    pub(crate) async fn ask_once_saved<Asking: Future<Output = ebb_api::Result<(Reply, u64)>>>(
+        &self,
+        host: &str,
+        volume: Uid,
+        ask: impl Fn() -> Asking,
+    ) -> ebb_api::Result<Reply> {
+        let (deadline, mut saved) = (Instant::now() + DELETION_PATIENCE, self.relay.saved.subscribe());
+        let needed = || needed_for_deletion(&self.feed.read().objects, host, volume);
+        loop {
+            let is_saved = |saved: &BTreeMap<String, Serial>| {
+                needed().is_none_or(|serial| self.feed.read().objects.is_saved(serial, saved))
+            };
+            let _ = timeout_at(deadline, saved.wait_for(is_saved)).await;
+            let before = needed();
+            let (reply, _) = ask().await?;
+            // The core is ahead of the feed, so it may have had a newer record to wait for.
+            if !matches!(reply, Reply::MayDelete(false)) || needed() <= before || Instant::now() >= deadline {
+                return Ok(reply);
+            }
+        }
+    }
+
     /// For `status`, while too many keepers are away for members to be added or removed.
     pub fn lack_of_keepers(&self) -> Option<String> {
         let objects = &self.feed.read().objects;
@@ -78,6 +104,13 @@ impl Service {
             )
         })
     }
+}
+
+/// The newest record that must be saved before a tombstone's folder goes. `None` if saving alone wouldn't let it go.
+fn needed_for_deletion(objects: &Objects, host: &str, volume: Uid) -> Option<Serial> {
+    let gone = objects.tombstones.get(&volume).filter(|gone| !gone.needs_proof)?;
+    let keys = [RecordKey::Cluster(gone.cluster_id), RecordKey::Host(host.into()), RecordKey::Keepers];
+    keys.iter().map(|key| objects.serial(key)).max()
 }
 
 /// A keeper that has just died, or whose disk fails, still counts as ready.

@@ -114,6 +114,10 @@ impl Service {
         {
             observed.insert(cluster, Arc::unwrap_or_clone(observation));
         }
+        if let Request::MayDelete { host, volume, .. } = &request {
+            let ask = || self.writer.submit(request.clone(), observed.clone());
+            return self.ask_once_saved(host, *volume, ask).await;
+        }
         let (reply, _) = self.writer.submit(request, observed).await?;
         if let Some((host, applied, saved)) = progress.filter(|_| !matches!(reply, Reply::Contested { .. })) {
             let is_ours = applied.boot == self.feed.read().cursor().boot;
