@@ -7,7 +7,7 @@
 //! Zeros go in place of what can't be read at all.
 //!
 //! The offer or a refusal, the receiver's answer and each lot of rows are checksummed blocks, and an empty lot ends the
-//! rows. The receiver answers each table with one byte: 1 if it is sound, and 2 if it fails its checksum.
+//! rows. The receiver answers each table with one byte: 2 if it came whole and fails its checksum, and otherwise 1.
 
 use std::collections::BTreeMap;
 use std::fs::File;

@@ -11,7 +11,7 @@ pub(super) enum Step {
     Offer,
     /// A receiver takes the rows that were in the source's memory.
     Rows,
-    /// A receiver reads what an earlier attempt left.
+    /// A receiver syncs what an earlier attempt left.
     Resume,
     WriteTurn,
     Receive,

@@ -21,7 +21,7 @@ use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{MAX_KEY_BYTES, rank_of};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use self::check::{Extent, Reading, check};
+use self::check::{Extent, check, settle};
 use super::block;
 use super::copy::{FAILED_CHECKSUM, Offer, Opening, RowChunk, SOUND, row_bytes};
 use super::copy_socket::{CopySocket, Incoming, joins_two_machines};
@@ -267,7 +267,7 @@ struct Attempt<'a> {
     stream: Incoming<'a>,
     admission: &'a mut dyn Admission,
     is_remote: bool,
-    /// Whole parts that have passed their checksum as they arrived.
+    /// Whole parts that have not failed their checksum as they arrived.
     unsynced: Vec<(u128, File)>,
     synced_at: Instant,
     to_check: mpsc::Sender<(u128, Extent)>,
@@ -367,7 +367,7 @@ impl Attempt<'_> {
         self.parts.present.insert(table.checksum);
         let written = self.write_part(table, held);
         let is_spoilt = match &written {
-            Ok((_, checksum)) => *checksum != table.checksum,
+            Ok((_, checksum)) => checksum.is_some_and(|it| it != table.checksum),
             Err(failure) => failure.end == End::Receiver,
         };
         if is_spoilt {
@@ -383,8 +383,10 @@ impl Attempt<'_> {
         if self.unsynced.len() == FILES_IN_A_SYNC { self.sync(None) } else { Ok(()) }
     }
 
-    /// Returns the file, which isn't synced to its end, and its checksum.
-    fn write_part(&mut self, table: &TableMeta, held: u64) -> Result<(File, u128)> {
+    /// Returns the file, which isn't synced to its end, and its checksum if all of it arrived now. A resumed part is judged
+    /// only by its reading back, so that no stream stands still for what is here already. If it fails that, it comes whole
+    /// the next time, which shows whether the source is at fault.
+    fn write_part(&mut self, table: &TableMeta, held: u64) -> Result<(File, Option<u128>)> {
         let path = self.import.partial.path(table.checksum);
         let mut file = File::options().write(true).create(true).truncate(false).open(path).map_err(here)?;
         if file.metadata().map_err(here)?.len() != held {
@@ -392,9 +394,8 @@ impl Attempt<'_> {
         }
         let mut hasher = Xxh3Default::new();
         if held > 0 {
-            let mut kept = Reading::new(table.checksum);
-            Step::Resume.time(|| kept.advance(self.import, Extent::Kept, self.is_paced())).map_err(here)?;
-            hasher = kept.hasher;
+            Step::Resume.time(|| settle(&file)).map_err(here)?;
+            let _ = self.to_check.send((table.checksum, Extent::Start(held)));
             file.seek(io::SeekFrom::Start(held)).map_err(here)?;
         }
         let mut left = table.bytes - held;
@@ -426,7 +427,7 @@ impl Attempt<'_> {
             }
         }
         appender.flush().map_err(here)?;
-        Ok((file, hasher.digest128()))
+        Ok((file, (held == 0).then(|| hasher.digest128())))
     }
 
     fn read_piece(&mut self, space: &mut [u8]) -> Result<usize> {

@@ -237,7 +237,7 @@ fn kept_files_that_the_disk_has_spoilt_are_fetched_again_and_the_source_is_not_b
         flip_bit(&part, 10, 0);
         let mut target = home.open(ROOMY);
         let failure = attempt(&mut source, &mut target, usize::MAX).0.err().unwrap();
-        assert!(failure.cause.contains("fails its checksum"), "{failure}");
+        assert!(failure.cause.contains("fails its checksum") && failure.end == End::Receiver, "{failure}");
         let copy = attempt(&mut source, &mut target, usize::MAX).0.unwrap();
         assert!(target.store.copied_bytes() < size);
         target.store.install(SHARD, copy);

@@ -1,6 +1,7 @@
 //! Reads a copy's parts back from the device, each as far as it is synced. So little is left to read at the copy's end.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,26 +28,31 @@ pub(super) enum Extent {
     Whole,
 }
 
+/// Due for a part that an earlier attempt left. After a failed sync, the kernel's cache holds bytes that the device doesn't.
+pub(super) fn settle(part: &File) -> io::Result<()> {
+    part.sync_all()?;
+    let _ = rustix::fs::fadvise(part, 0, None, rustix::fs::Advice::DontNeed);
+    Ok(())
+}
+
 /// What has been read of one part.
-pub(super) struct Reading {
+struct Reading {
     checksum: u128,
     offset: u64,
-    pub hasher: Xxh3Default,
+    hasher: Xxh3Default,
     pass: Pass,
 }
 
 impl Reading {
-    pub fn new(checksum: u128) -> Self {
+    fn new(checksum: u128) -> Self {
         Self { checksum, offset: 0, hasher: Xxh3Default::new(), pass: Pass::since(now()) }
     }
 
-    pub fn advance(&mut self, import: &Import, extent: Extent, is_paced: bool) -> io::Result<()> {
+    fn advance(&mut self, import: &Import, extent: Extent, is_paced: bool) -> io::Result<()> {
         // Each time anew, since that is what empties the cache of a file system without direct reads.
         let file = direct::open_past_cache(&import.partial.path(self.checksum))?;
         if matches!(extent, Extent::Kept) {
-            // After a failed sync, the kernel's cache holds bytes that the device doesn't.
-            file.sync_all()?;
-            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
+            settle(&file)?;
         }
         let end = match extent {
             // The last block will be written again.
