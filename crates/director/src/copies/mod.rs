@@ -232,6 +232,7 @@ impl Copies {
             self.speeds = Speeds::under(cap);
             self.behind.clear();
         }
+        let shipping = shipping.filter(|(it, order)| !transfers.has_crossed(it.record.id, *order));
         let progress = shipping.map(|(it, order)| (it.record.id, order, transfers.bytes_left(it, order)));
         self.speeds
             .sample(view.now, progress, has_arrived, |shard, order| transfers.awaits_offer(shard, order));

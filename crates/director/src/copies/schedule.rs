@@ -50,13 +50,15 @@ pub(super) struct Usage {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Flow {
     pub copies: usize,
+    /// Copies that have crossed and are being read back. They take room and a thread, but no stream.
+    crossed: usize,
     streams: f64,
     bytes: u64,
 }
 
 impl Flow {
     pub fn has_room(self, most_streams: usize) -> bool {
-        self.streams < most_streams as f64 && self.copies < MOST_SMALL_COPIES
+        self.streams < most_streams as f64 && self.copies + self.crossed < MOST_SMALL_COPIES
     }
 }
 
@@ -165,7 +167,10 @@ impl Copies {
             let situation = view.situation(shard);
             let ships = self.transfers.stage(situation, order) <= CopyStage::Shipping;
             if ships && situation.is_running(&order) && !situation.is_returning(order.to) {
-                Self::count(view, &mut usage, shard, order);
+                match self.transfers.has_crossed(shard, order) {
+                    true => Self::count_crossed(view, &mut usage, shard, order.to),
+                    false => Self::count(view, &mut usage, shard, order),
+                }
             }
             if self.transfers.is_getting_on(shard, order) {
                 let request = self.requests.of(situation);
@@ -187,11 +192,18 @@ impl Copies {
                 copies: flow.copies + copies,
                 streams: flow.streams + streams,
                 bytes: flow.bytes + bytes,
+                ..*flow
             };
         }
         *usage.hosts.entry(view.roster.members[&to].host).or_default() += bytes;
         *usage.machines.entry(Self::machine_of(view, to)).or_default() += streams;
         *usage.pairs.entry((from, to)).or_default() += copies;
+    }
+
+    fn count_crossed(view: View, usage: &mut Usage, shard: ShardId, to: MemberId) {
+        let (bytes, flow) = (view.known(shard).bytes, usage.receivers.entry(to).or_default());
+        (flow.crossed, flow.bytes) = (flow.crossed + 1, flow.bytes + bytes);
+        *usage.hosts.entry(view.roster.members[&to].host).or_default() += bytes;
     }
 
     fn host_bytes(view: View, usage: &Usage, member: MemberId) -> u64 {
@@ -252,6 +264,6 @@ impl Copies {
         has_slot
             && own.has_room(STREAMS_IN)
             && view.roster.is_up(to)
-            && view.health.allows_copy(to, || own.copies + filled())
+            && view.health.allows_copy(to, || own.copies + own.crossed + filled())
     }
 }

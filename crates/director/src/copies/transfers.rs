@@ -85,6 +85,12 @@ impl Transfers {
         }
     }
 
+    /// Whether every byte has crossed, and the receiver is only reading them back. After a restart that takes seconds.
+    pub fn has_crossed(&self, shard: ShardId, order: CopyOrder) -> bool {
+        let has_all = |it: &CopyReport| it.total_bytes > 0 && it.held_bytes >= it.total_bytes;
+        self.report(shard, order).is_some_and(|it| it.stage == CopyStage::Shipping && has_all(it))
+    }
+
     /// Whether the source has yet to offer its files, and is still at work on them.
     pub fn awaits_offer(&self, shard: ShardId, order: CopyOrder) -> bool {
         self.report(shard, order).is_some_and(|it| it.total_bytes == 0 && it.idle < SILENT_AFTER)
