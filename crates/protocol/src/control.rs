@@ -138,8 +138,8 @@ pub struct Answered {
 
 impl Answered {
     /// A latency is capped at this before it is squared, so that a few requests held by a failover don't pass for a
-    /// long tail.
-    const LONGEST_SQUARED_MICROS: u128 = 100_000;
+    /// tail of seconds. Longer ones shrink the deviation, so the cap must be well over any usual tail.
+    pub const LONGEST_SQUARED: Duration = Duration::from_secs(1);
 
     /// `square_micros` is the sum of each request's [`Answered::square_of`].
     pub fn new(requests: u64, micros: u64, square_micros: u128) -> Self {
@@ -147,7 +147,7 @@ impl Answered {
     }
 
     pub fn square_of(took: Duration) -> u128 {
-        took.as_micros().min(Self::LONGEST_SQUARED_MICROS).pow(2)
+        took.min(Self::LONGEST_SQUARED).as_micros().pow(2)
     }
 
     /// Adds what one member answered between two of its reports.

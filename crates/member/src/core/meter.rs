@@ -9,16 +9,17 @@ use ebb_protocol::cost::Costs;
 use ebb_protocol::metrics::Requests;
 use ebb_protocol::operation::Outcome;
 
+use super::pace::Timings;
+
 #[derive(Default)]
 pub struct RequestMeter {
     requests: Requests,
     /// Timed from their arrival at a gateway.
     answered: Answered,
-    /// The same, timed from their arrival here.
-    served: Answered,
     /// By shard, since they were last taken.
     recent: Vec<u32>,
     costs: Vec<Costs>,
+    pub(super) timings: Timings,
 }
 
 impl RequestMeter {
@@ -39,8 +40,6 @@ impl RequestMeter {
                 if may_write { &mut requests.writes } else { &mut requests.reads }.record(took);
                 let one = Answered::new(1, (age + took).as_micros() as u64, Answered::square_of(age + took));
                 self.answered.add_between(Answered::default(), one);
-                let one = Answered::new(1, took.as_micros() as u64, took.as_micros().pow(2));
-                self.served.add_between(Answered::default(), one);
                 if let Some(index) = shard.map(|shard| usize::from(shard.0)) {
                     self.recent.resize(self.recent.len().max(index + 1), 0);
                     self.recent[index] = self.recent[index].saturating_add(1);
@@ -68,11 +67,6 @@ impl RequestMeter {
     pub fn take_costs(&mut self) -> Vec<(ShardId, Costs)> {
         let costs = (0..).map(ShardId).zip(self.costs.iter_mut().map(std::mem::take));
         costs.filter(|(_, costs)| !costs.is_empty()).collect()
-    }
-
-    /// Since the last call.
-    pub fn take_served(&mut self) -> Answered {
-        std::mem::take(&mut self.served)
     }
 
     pub fn answered(&self) -> Answered {

@@ -9,24 +9,30 @@
 //! short, and stays under the rate at which the `disk` stalls. Without clients there are no limits.
 
 mod disk;
+mod latency;
 
 use std::fmt;
 use std::time::Duration;
 
 use ebb_protocol::Time;
-use ebb_protocol::control::{Answered, HEARTBEAT_INTERVAL};
+use ebb_protocol::control::HEARTBEAT_INTERVAL;
 use ebb_protocol::copy::{Calm, DiskRates, DiskUse, LEAST_PACE, PaceOrder, Window};
 use serde::{Deserialize, Serialize};
 
 use self::disk::DiskRate;
+use self::latency::Latency;
+pub(super) use self::latency::Timings;
 
 const FIRST: f64 = 0.5;
-const STEP_UP: f64 = 0.05;
+/// A step up while latency is only just tolerated, and while it is as low as before the drain.
+const STEPS_UP: (f64, f64) = (0.05, 0.2);
 /// The most that one window takes away.
 const STEP_DOWN: f64 = 0.75;
 /// Latency may rise by this factor, or by `HARMLESS` if that is more.
 const TOLERATED_FACTOR: f64 = 1.5;
 const HARMLESS: Duration = Duration::from_millis(5);
+/// A longer queue makes no link fuller.
+const LONGEST_QUEUE: Duration = Duration::from_millis(20);
 /// Fewer requests say nothing about latency, so a window waits for more, up to `LONGEST_WINDOW`.
 const ENOUGH_REQUESTS: u64 = 10;
 const LONGEST_WINDOW: Duration = Duration::from_secs(1);
@@ -45,9 +51,9 @@ pub struct Pace {
     order: PaceOrder,
     share: f64,
     calm: Calm,
-    window_start: (Time, Answered),
-    last_window: Answered,
-    pub(super) served: Answered,
+    window_start: Time,
+    window: Latency,
+    last_window: Latency,
     /// `None` until the first heartbeat, since clients may be waiting for a member that has just started.
     clients_until: Option<Time>,
     steered_at: Time,
@@ -101,8 +107,8 @@ impl Default for Pace {
             share,
             calm,
             window_start,
-            last_window: Answered::default(),
-            served: Answered::default(),
+            window: Latency::default(),
+            last_window: Latency::default(),
             clients_until,
             steered_at,
             calm_sync,
@@ -137,19 +143,18 @@ impl Pace {
     }
 
     /// Due at each heartbeat. `sync` is what a sync took since the last, if there was one.
-    pub(super) fn observe(&mut self, now: Time, answered: Answered, sync: Option<Duration>) {
-        let (since, before) = self.window_start;
-        let mut window = Answered::default();
-        window.add_between(before, answered);
+    pub(super) fn observe(&mut self, now: Time, answered: Latency, sync: Option<Duration>) {
+        self.window.add(answered);
+        let (since, window) = (self.window_start, self.window);
         let has_enough = window.requests >= ENOUGH_REQUESTS;
         if now < since + if has_enough { HEARTBEAT_INTERVAL / 2 } else { LONGEST_WINDOW } {
             return;
         }
-        (self.window_start, self.last_window) = ((now, answered), window);
+        (self.window_start, self.window, self.last_window) = (now, Latency::default(), window);
         if has_enough {
             self.clients_until = Some(now + CLIENTS_GONE_AFTER);
         }
-        let requests = has_enough.then(|| Duration::from_micros(window.tail_micros() as u64));
+        let requests = has_enough.then(|| window.tail());
         let Some(calm_elsewhere) = self.order.calm else {
             requests.into_iter().for_each(|latency| self.calm.note(latency));
             self.share = if requests.is_some() { FIRST } else { 1.0 };
@@ -162,7 +167,12 @@ impl Pace {
             Some(latency) if latency > tolerated => {
                 self.share * tolerated.div_duration_f64(latency).sqrt().max(STEP_DOWN)
             }
-            _ => self.share + STEP_UP * (now - since).div_duration_f64(HEARTBEAT_INTERVAL),
+            _ => {
+                let room =
+                    (tolerated - latency.unwrap_or_default()).div_duration_f64(tolerated - self.calm());
+                let step = STEPS_UP.0 + (STEPS_UP.1 - STEPS_UP.0) * room.min(1.0);
+                self.share + step * (now - since).div_duration_f64(HEARTBEAT_INTERVAL)
+            }
         }
         .clamp(LEAST_PACE, 1.0);
     }
@@ -189,7 +199,7 @@ impl Pace {
         let [reads, writes] = [&self.hardware.reads, &self.hardware.writes]
             .map(|it| self.order.bytes_per_second.is_none().then(|| it.bytes_per_second(share)));
         // A request crosses several links.
-        let queue = (tolerated(self.calm()) - self.calm()) / 3;
+        let queue = LONGEST_QUEUE.min((tolerated(self.calm()) - self.calm()) / 3);
         let window = Window { bytes_per_second: self.rate_of_the_window(), queue };
         Allowance { disk: DiskRates { reads, writes }, window: Some(window) }
     }
@@ -226,11 +236,11 @@ impl fmt::Display for Pace {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (share, Hardware { reads, writes, link_rate }) = (self.percent(), self.hardware);
         let (requests, calm) = (self.last_window.requests, self.calm().as_millis());
-        let [mean, tail] =
-            [self.last_window.mean_micros(), self.last_window.tail_micros()].map(|it| it / 1e3);
-        write!(f, "share={share} requests={requests} mean={mean:.1} tail={tail:.1} calm={calm}")?;
-        let [mean, tail] = [self.served.mean_micros(), self.served.tail_micros()].map(|it| it / 1e3);
-        write!(f, " own_mean={mean:.1} own_tail={tail:.1}")?;
+        let [age, tail] = [self.last_window.age(), self.last_window.tail()].map(|it| it.as_secs_f64() * 1e3);
+        write!(f, "share={share} requests={requests} age={age:.1} tail={tail:.1} calm={calm}")?;
+        if let Some(cap) = self.order.bytes_per_second {
+            write!(f, " cap={}", cap / 1_000_000)?;
+        }
         let [link, window] = [link_rate, self.rate_of_the_window()].map(|rate| rate / 1e6);
         write!(f, " link={link:.0} window={window:.0}")?;
         [("reads", reads), ("writes", writes)].iter().try_for_each(|(name, disk)| {

@@ -1,4 +1,6 @@
 use ebb_protocol::copy::BulkUse;
+use ebb_protocol::waits::Waits;
+use ebb_protocol::{MemberId, ShardId};
 
 use super::*;
 
@@ -9,7 +11,8 @@ const DISK_SPEED: f64 = 800e6;
 struct Machine {
     pace: Pace,
     now: Time,
-    answered: Answered,
+    timings: Timings,
+    waits: Waits,
     allowance: Allowance,
     cap: f64,
     /// For each heartbeat, the ms for which the disk stalls at any rate.
@@ -27,8 +30,8 @@ struct Run {
 
 impl Machine {
     fn restarted(cap: f64) -> Self {
-        let (pace, now, answered, allowance) = Default::default();
-        Self { pace, now, answered, allowance, cap, hiccups: |_| [0; 2] }
+        let (pace, now, timings, waits, allowance) = Default::default();
+        Self { pace, now, timings, waits, allowance, cap, hiccups: |_| [0; 2] }
     }
 
     fn calm_at(millis: u64, cap: f64) -> Self {
@@ -45,11 +48,11 @@ impl Machine {
 
     fn beat(&mut self, millis: Option<u64>, writes: BulkUse) {
         let (took, requests) = (Duration::from_millis(millis.unwrap_or(0)), millis.map_or(0, |_| 100));
-        let square = u128::from(requests) * Answered::square_of(took);
-        let more = Answered::new(requests, requests * took.as_micros() as u64, square);
-        self.answered.add_between(Answered::default(), more);
+        (0..requests).for_each(|request| self.timings.note(request % 10, ShardId(0), Duration::ZERO, took));
         self.now += HEARTBEAT_INTERVAL;
-        self.pace.observe(self.now, self.answered, None);
+        // Shard n has member n as a follower.
+        let replicas = |shard: ShardId| [MemberId(shard.0.into())].into_iter();
+        self.pace.observe(self.now, std::mem::take(&mut self.timings).own_part(&self.waits, replicas), None);
         let (syncs, longest_sync) = (requests as u32, writes.longest[0].max(Duration::from_millis(1)));
         self.allowance =
             self.pace.steer(self.now, DiskUse { writes, syncs, longest_sync, ..DiskUse::default() });
@@ -181,15 +184,54 @@ fn a_fixed_rate_is_not_reduced() {
     assert!(machine.run(|_| Some(500)).share > 0.99 && machine.allowance.disk.writes.is_none());
 }
 
-#[test]
-#[ignore = "an open bug: docs/known-issues.md"]
-fn it_yields_when_a_tenth_of_the_requests_take_half_a_second() {
-    let mut machine = Machine::calm_at(60, f64::MAX);
-    let took = Duration::from_millis(500);
+/// Besides 100 requests of 20 ms, each heartbeat has one for each of `more`: its gateway, its shard, and its ms at each.
+fn share_with(more: &[(u64, u16, u64, u64)], waits_for_followers: &[u64]) -> f64 {
+    let (mut machine, millis) = (Machine::calm_at(60, f64::MAX), Duration::from_millis);
+    for (follower, wait) in (0..).zip(waits_for_followers) {
+        machine.waits.followers.entry(MemberId(follower)).or_default().record(millis(*wait), 100);
+    }
     for _ in 0..40 {
-        let slow = Answered::new(11, 11 * took.as_micros() as u64, 11 * Answered::square_of(took));
-        machine.answered.add_between(Answered::default(), slow);
+        for &(link, shard, age, took) in more {
+            machine.timings.note(link, ShardId(shard), millis(age), millis(took));
+        }
         machine.beat(Some(20), BulkUse::NONE);
     }
+    machine.pace.share()
+}
+
+#[test]
+fn it_yields_when_a_tenth_of_the_requests_take_half_a_second() {
+    assert_eq!(share_with(&[(0, 0, 0, 500); 11], &[]), LEAST_PACE);
+}
+
+#[test]
+fn it_yields_when_a_few_requests_take_seconds() {
+    for took in [1_000, 3_000, 30_000] {
+        assert_eq!(share_with(&[(0, 0, 0, took); 2], &[]), LEAST_PACE, "{took} ms");
+    }
+}
+
+#[test]
+fn slow_gateways_lower_the_pace_only_if_most_are_slow() {
+    let slow_gateways = |count| Vec::from_iter((0..count).map(|link| (link, 0, 3_000, 20)));
+    assert_eq!(share_with(&slow_gateways(2).repeat(10), &[]), 1.0);
+    assert_eq!(share_with(&slow_gateways(6), &[]), LEAST_PACE);
+}
+
+#[test]
+fn a_slow_follower_explains_only_the_waits_of_its_own_shards() {
+    assert_eq!(share_with(&[(0, 2, 0, 500); 30], &[10, 10, 400]), 1.0);
+    assert_eq!(share_with(&[(0, 1, 0, 500); 30], &[10, 10, 400]), LEAST_PACE);
+    // The member's own link makes all its followers slow.
+    assert_eq!(share_with(&[(0, 2, 0, 500); 30], &[300, 300, 400]), LEAST_PACE);
+}
+
+#[test]
+fn it_is_back_at_its_full_pace_a_second_after_a_restarts_backlog() {
+    let mut machine = Machine::restarted(f64::MAX);
+    machine.drain(60, None);
+    (0..3).for_each(|_| machine.beat(Some(700), BulkUse::NONE));
     assert_eq!(machine.pace.share(), LEAST_PACE);
+    (0..4).for_each(|_| machine.beat(Some(60), BulkUse::NONE));
+    assert_eq!(machine.pace.share(), 1.0);
 }
