@@ -1,13 +1,16 @@
 //! The cluster's totals of requests and copied bytes, and what members need of them to set their own pace.
 
+mod throttle;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::admin::Policy;
 use ebb_protocol::control::{Answered, HEARTBEAT_INTERVAL, Order};
-use ebb_protocol::copy::{Calm, PaceOrder};
+use ebb_protocol::copy::{Calm, LEAST_PACE, PaceOrder};
 use ebb_protocol::{MemberId, Time};
 
+use self::throttle::Throttle;
 use crate::Action;
 use crate::facts::View;
 
@@ -35,6 +38,7 @@ pub(crate) struct Traffic {
     /// The last order that each member was sent in its present session.
     told: BTreeMap<MemberId, PaceOrder>,
     paces: BTreeMap<MemberId, u8>,
+    throttle: Throttle,
     pub requests_per_second: f64,
     pub mean_request_micros: f64,
     pub copy_bytes_per_second: f64,
@@ -53,6 +57,7 @@ impl Traffic {
             clients_until: if calm_micros > 0 { now + CLIENTS_GONE_AFTER } else { now },
             told: BTreeMap::new(),
             paces: BTreeMap::new(),
+            throttle: Throttle::default(),
             requests_per_second: 0.0,
             mean_request_micros: 0.0,
             copy_bytes_per_second: 0.0,
@@ -67,9 +72,11 @@ impl Traffic {
         now < self.clients_until
     }
 
-    /// The pace that the member last reported, from 0 to 1.
+    /// The pace that the member last reported, from 0 to 1. A throttled member takes its cap for the spec's, and
+    /// reports a full pace.
     pub fn pace_of(&self, member: MemberId) -> Option<f64> {
-        self.paces.get(&member).map(|percent| f64::from(*percent) / 100.0)
+        let reported = self.paces.get(&member).map(|percent| f64::from(*percent) / 100.0);
+        self.throttle.cap(member).map(|_| LEAST_PACE).or(reported)
     }
 
     pub(super) fn note_session(
@@ -108,10 +115,17 @@ impl Traffic {
         }
         self.end_window_if_due(view.now);
         let calm = (view.now < self.calm_from).then(|| self.calm.latency().mul_f64(self.crowding));
-        let order = PaceOrder { bytes_per_second: cap, is_paused: view.map.policy.paused, calm };
+        // A person who sets a cap has chosen the pace.
+        if calm.is_some() && self.may_have_clients(view.now) && view.map.policy.drain_rate.is_none() {
+            self.throttle.review(view, self.calm.latency(), self.copy_bytes_per_second);
+        } else {
+            self.throttle = Throttle::default();
+        }
         self.told.retain(|member, _| view.roster.get(*member).is_some());
         self.paces.retain(|member, _| view.roster.get(*member).is_some());
         for (member, presence) in &view.roster.members {
+            let bytes_per_second = cap.or(self.throttle.cap(*member));
+            let order = PaceOrder { bytes_per_second, is_paused: view.map.policy.paused, calm };
             if let Some(session) = presence.live_session()
                 && self.told.insert(*member, order) != Some(order)
             {

@@ -97,6 +97,11 @@ impl Health {
         self.reach.is_unreachable(member)
     }
 
+    /// For each link that has just been timed, the follower and what a write would have waited for it.
+    pub fn waits_for_followers(&self, now: Time) -> impl Iterator<Item = (MemberId, Duration)> {
+        self.evidence.waits_for_followers(now)
+    }
+
     /// The round trip that all who talk to the member have to allow for.
     pub fn delay(&self, member: MemberId) -> Duration {
         self.evidence.delay(member)

@@ -22,4 +22,5 @@ mod soundness;
 mod sources;
 mod starvation;
 mod support;
+mod throttle;
 mod whole_sets;

@@ -229,6 +229,11 @@ impl Evidence {
         as_primary.chain(as_follower).map(|link| link.mean).max().unwrap_or_default()
     }
 
+    pub fn waits_for_followers(&self, now: Time) -> impl Iterator<Item = (MemberId, Duration)> {
+        let links = self.members.values().flat_map(|record| &record.links);
+        links.map(move |(follower, link)| (*follower, link.standing(now, 1))).filter(|it| !it.1.is_zero())
+    }
+
     pub fn has_just_been_quick(&self, now: Time, member: MemberId) -> bool {
         self.members.get(&member).is_some_and(|record| now < record.quick_until)
     }

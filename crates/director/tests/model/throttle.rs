@@ -1,0 +1,104 @@
+//! A machine falls behind with its clients' writes in mid-drain, though not so far that it is sidelined.
+
+use std::collections::BTreeMap;
+
+use ebb_director::Settings;
+use ebb_protocol::MemberId;
+use ebb_protocol::admin::Policy;
+
+use crate::support::{Cluster, MIB, Timing, millis, seconds};
+
+/// Shrinks 25 members to 15. Returns a receiver and a leaver too.
+fn in_mid_drain(on_one_machine: bool) -> (Cluster, [MemberId; 2]) {
+    let mut cluster = Cluster::empty(0, Settings::default());
+    (cluster.on_one_machine, cluster.has_clients) = (on_one_machine, true);
+    let mut cluster = cluster.create(&[5; 5], 200, 256 * MIB);
+    cluster.timing = Some(Timing::default());
+    cluster.run_for(seconds(1));
+    let leavers = cluster.pick(&[2; 5]);
+    cluster.exclude(&leavers);
+    cluster.run_for(seconds(2));
+    let orders = cluster.map.records().flat_map(|record| &record.copies);
+    let order = orders.copied().find(|order| leavers.contains(&order.from)).unwrap();
+    (cluster, [order.to, order.from])
+}
+
+fn slow_down(cluster: &mut Cluster, members: &[MemberId]) {
+    cluster.timing.as_mut().unwrap().links = members.iter().map(|member| (*member, millis(15))).collect();
+}
+
+fn caps(cluster: &Cluster) -> BTreeMap<MemberId, u64> {
+    cluster.members.iter().filter_map(|(id, it)| Some((*id, it.process.as_ref()?.told.pace?))).collect()
+}
+
+#[test]
+fn only_the_copies_of_a_machine_that_falls_behind_are_slowed_until_it_keeps_up() {
+    for end in 0..2 {
+        let (mut cluster, ends) = in_mid_drain(false);
+        slow_down(&mut cluster, &[ends[end]]);
+        cluster.run_for(seconds(3));
+        let capped = caps(&cluster);
+        assert!(capped.len() == 1 && capped[&ends[end]] < cluster.bandwidth / 8, "{capped:?} of {ends:?}");
+        slow_down(&mut cluster, &[]);
+        cluster.run_for(seconds(9));
+        assert!(caps(&cluster).is_empty() && cluster.streams().len() > 15);
+    }
+}
+
+#[test]
+fn a_machine_that_never_keeps_up_adds_little_to_a_drain() {
+    let time = |end: Option<usize>| {
+        let (mut cluster, ends) = in_mid_drain(false);
+        slow_down(&mut cluster, end.map(|end| ends[end]).as_slice());
+        cluster.settle()
+    };
+    let (sound, slow) = (time(None), [Some(0), Some(1)].map(time));
+    assert!(slow.iter().all(|slow| *slow < 2 * sound), "{slow:?} against {sound:?}");
+}
+
+#[test]
+fn a_hiccup_slows_nothing() {
+    let (mut cluster, [receiver, _]) = in_mid_drain(false);
+    slow_down(&mut cluster, &[receiver]);
+    cluster.run_for(millis(500));
+    slow_down(&mut cluster, &[]);
+    cluster.run_for(seconds(1));
+    assert_eq!(caps(&cluster), BTreeMap::new());
+}
+
+#[test]
+fn nothing_is_capped_on_a_shared_machine_or_where_many_are_slow() {
+    for on_one_machine in [true, false] {
+        let (mut cluster, [receiver, _]) = in_mid_drain(on_one_machine);
+        let slow =
+            if on_one_machine { vec![receiver] } else { Vec::from_iter(cluster.pick(&[2, 2, 2, 0, 0])) };
+        slow_down(&mut cluster, &slow);
+        for _ in 0..12 {
+            cluster.run_for(millis(250));
+            assert_eq!(caps(&cluster), BTreeMap::new());
+        }
+    }
+}
+
+#[test]
+fn a_fixed_rate_holds_for_a_slow_machine_too() {
+    let (mut cluster, [receiver, _]) = in_mid_drain(false);
+    slow_down(&mut cluster, &[receiver]);
+    cluster.run_for(seconds(3));
+    cluster.set_policy(Policy { drain_rate: Some(100 * MIB), ..Policy::default() });
+    cluster.run_for(seconds(1));
+    assert!(caps(&cluster).len() == 25 && caps(&cluster).values().all(|cap| *cap == 100 * MIB));
+}
+
+#[test]
+fn a_repair_lifts_the_cap() {
+    let (mut cluster, [receiver, _]) = in_mid_drain(false);
+    slow_down(&mut cluster, &[receiver]);
+    cluster.run_for(seconds(3));
+    assert!(caps(&cluster).contains_key(&receiver));
+    let mut orders = Vec::from_iter(cluster.map.records().flat_map(|record| record.copies.clone()));
+    orders.retain(|order| order.to == receiver);
+    cluster.kill(orders[0].from);
+    let took = cluster.run_until(|cluster| !caps(cluster).contains_key(&receiver));
+    assert!(took < seconds(3) && !cluster.is_whole(), "{took:?}");
+}
