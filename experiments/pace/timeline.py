@@ -14,9 +14,27 @@ from datetime import datetime
 from pathlib import Path
 from statistics import mean, median
 
-FIGURES = ["share", "age", "tail", "calm", "window", "writes_allowed", "reads_allowed", "longest_sync"]
+FIGURES = [
+    "share",
+    "age",
+    "tail",
+    "calm",
+    "window",
+    "writes_allowed",
+    "reads_allowed",
+    "longest_sync",
+]
 STEPS = {
-    "incoming": ["offer", "rows", "resume", "write_turn", "receive", "write", "sync", "read_back"],
+    "incoming": [
+        "offer",
+        "rows",
+        "resume",
+        "write_turn",
+        "receive",
+        "write",
+        "sync",
+        "read_back",
+    ],
     "outgoing": ["read_turn", "send", "answer"],
 }
 
@@ -24,18 +42,37 @@ STEPS = {
 def heartbeats(folder: str, name: str = "") -> list[dict]:
     found = []
     for path in Path(folder).rglob("*"):
-        for line in path.read_text(errors="replace").splitlines() if path.is_file() and name in str(path) else []:
+        for line in (
+            path.read_text(errors="replace").splitlines()
+            if path.is_file() and name in str(path)
+            else []
+        ):
             if " pace share=" in line:
-                beat = defaultdict(float, {k: float(v) for k, v in re.findall(r"(\w+)=([\d.]+)(?= |$)", line)})
-                beat.update(path=path, line=line, at=datetime.fromisoformat(line.split()[0]).timestamp())
+                beat = defaultdict(
+                    float,
+                    {
+                        k: float(v)
+                        for k, v in re.findall(r"(\w+)=([\d.]+)(?= |$)", line)
+                    },
+                )
+                beat.update(
+                    path=path,
+                    line=line,
+                    at=datetime.fromisoformat(line.split()[0]).timestamp(),
+                )
                 found.append(beat)
     return found
 
 
 def row(beats: list[dict], direction: str) -> list[float]:
-    members, period = len({beat["path"] for beat in beats}), sum(beat["period"] for beat in beats)
+    members, period = (
+        len({beat["path"] for beat in beats}),
+        sum(beat["period"] for beat in beats),
+    )
     open_for = sum(beat[direction] * beat["period"] for beat in beats)
-    moved = sum(beat["written" if direction == "incoming" else "read"] for beat in beats)
+    moved = sum(
+        beat["written" if direction == "incoming" else "read"] for beat in beats
+    )
     return [
         members,
         moved / period / 1e3,
@@ -43,7 +80,10 @@ def row(beats: list[dict], direction: str) -> list[float]:
         mean(beat["share"] for beat in beats),
         100 * sum(beat["starved"] for beat in beats) / period,
         *(median(beat[figure] for beat in beats) for figure in FIGURES),
-        *(100 * sum(beat[step] for beat in beats) / open_for for step in STEPS[direction]),
+        *(
+            100 * sum(beat[step] for beat in beats) / open_for
+            for step in STEPS[direction]
+        ),
     ]
 
 
@@ -52,7 +92,16 @@ def main() -> None:
     start = min(beat["at"] for beat in beats)
     for direction, steps in STEPS.items():
         print(direction)
-        names = ["second", "members", "MB/s", "streams", "mean_sh", "starved", *FIGURES, *steps]
+        names = [
+            "second",
+            "members",
+            "MB/s",
+            "streams",
+            "mean_sh",
+            "starved",
+            *FIGURES,
+            *steps,
+        ]
         print(*(f"{name[:7]:>7}" for name in names))
         seconds = defaultdict(list)
         for beat in beats:
