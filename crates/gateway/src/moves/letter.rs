@@ -91,6 +91,7 @@ pub enum Message {
         #[serde(skip)]
         is_late: bool,
     },
+    /// Its number may carry the pilot's length too.
     PilotCame {
         number: u64,
         has_ended: bool,

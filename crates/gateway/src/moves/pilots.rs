@@ -30,6 +30,10 @@ const REFUSED_FOR: Duration = Duration::from_secs(600);
 /// One that is sure to be sent is waited for to the end of the hand-over.
 pub const TO_FOLLOW_SURELY: Duration = Duration::from_millis(3500);
 
+/// A pilot can grow while the report of its end is on its way. So that report is also sent with the pilot's length in the
+/// bits of its number from this one up. Release 0.6.0 knows no such number, and ignores it.
+const LENGTH_SHIFT: u32 = 40;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PilotIs {
     /// It is late, and its successor may not have heard of it.
@@ -78,6 +82,7 @@ fn may_come_over(series: Option<Series>, carried: &Option<&mut Option<Series>>) 
 struct Sent {
     caller: Caller,
     digests: Vec<u64>,
+    has_grown: bool,
     to: Route,
     state: PilotIs,
     heard_at: Time,
@@ -178,8 +183,9 @@ impl Pilots {
         self.last_number += 1;
         let number = shorter.unwrap_or(self.last_number);
         let state = if to.is_late { PilotIs::Unexpected } else { PilotIs::Awaited };
-        self.sent
-            .insert(number, Sent { caller, digests, to, state, heard_at: now, announce_at: now, patience });
+        let has_grown = shorter.is_some() && !to.is_late;
+        let pilot = Sent { caller, digests, has_grown, to, state, heard_at: now, announce_at: now, patience };
+        self.sent.insert(number, pilot);
         number
     }
 
@@ -210,7 +216,10 @@ impl Pilots {
     }
 
     pub fn note_report(&mut self, number: u64, has_ended: bool, now: Time) {
-        if let Some(pilot) = self.sent.get_mut(&number).filter(|pilot| pilot.state != PilotIs::Ended) {
+        let (length, number) = ((number >> LENGTH_SHIFT) as usize, number % (1 << LENGTH_SHIFT));
+        let may_be_for_less = |pilot: &Sent| has_ended && pilot.has_grown && length != pilot.digests.len();
+        let open = self.sent.get_mut(&number).filter(|pilot| pilot.state != PilotIs::Ended);
+        if let Some(pilot) = open.filter(|pilot| !may_be_for_less(pilot)) {
             (pilot.state, pilot.heard_at) = (if has_ended { PilotIs::Ended } else { PilotIs::Running }, now);
         }
     }
@@ -408,6 +417,10 @@ impl Pilots {
             let has_ended = pilot.started == pilot.digests.len() && !is_running;
             if (is_running || has_ended) && pilot.reported.replace(has_ended) != Some(has_ended) {
                 send(from, Message::PilotCame { number, has_ended });
+                if has_ended && pilot.started > 1 {
+                    let number = number | (pilot.started as u64) << LENGTH_SHIFT;
+                    send(from, Message::PilotCame { number, has_ended });
+                }
             }
         }
     }

@@ -144,3 +144,26 @@ fn new_calls_cannot_use_up_the_refusals_of_a_pilot_that_was_given_up() {
         it.assert_order(new);
     }
 }
+
+#[test]
+fn the_end_of_a_pilot_that_has_since_grown_lets_no_call_pass_the_rest() {
+    for letters_take in (60..160).step_by(10) {
+        let (mut it, mut old) = Move::begin("redis-rs", false, letters_take);
+        let mut stopover = it.open(STOPOVER);
+        it.call(&mut old, 2);
+        it.wait(10);
+        it.call(&mut old, 1);
+        for _ in 0..1000 {
+            it.wait(1);
+            let redirects = it.read(&mut old);
+            if !redirects.is_empty() {
+                it.follow(&mut stopover, &redirects);
+            }
+        }
+        it.wait(5000);
+        it.read(&mut old);
+        it.read(&mut stopover);
+        let new = it.open(NEW);
+        it.assert_order(new);
+    }
+}
