@@ -6,10 +6,51 @@ use std::time::{Duration, Instant};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use redis::aio::{ConnectionLike, MultiplexedConnection};
 use redis::cluster::ClusterClient;
-use redis::cluster_async::ClusterConnection;
-use redis::{AsyncCommands, RedisResult};
+use redis::cluster_async::Connect;
+use redis::{
+    AsyncCommands, AsyncConnectionConfig, Cmd, IntoConnectionInfo, Pipeline, RedisFuture, RedisResult, Value,
+};
 use serde_json::json;
+use tokio::task::unconstrained;
+
+type ClusterConnection = redis::cluster_async::ClusterConnection<InOrder>;
+
+/// The library's own connection, which here sends calls in the order in which it is given them.
+///
+/// When many calls are queued, as while a map loads, tokio's budget for a task runs out, and tokio wakes those calls last
+/// first. They would then leave reversed, and no server could be judged by their replies.
+#[derive(Clone)]
+struct InOrder(MultiplexedConnection);
+
+impl Connect for InOrder {
+    fn connect_with_config<'a, T>(info: T, config: AsyncConnectionConfig) -> RedisFuture<'a, Self>
+    where
+        T: IntoConnectionInfo + Send + 'a,
+    {
+        Box::pin(async { MultiplexedConnection::connect_with_config(info, config).await.map(Self) })
+    }
+}
+
+impl ConnectionLike for InOrder {
+    fn req_packed_command<'a>(&'a mut self, command: &'a Cmd) -> RedisFuture<'a, Value> {
+        Box::pin(unconstrained(self.0.req_packed_command(command)))
+    }
+
+    fn req_packed_commands<'a>(
+        &'a mut self,
+        pipeline: &'a Pipeline,
+        offset: usize,
+        count: usize,
+    ) -> RedisFuture<'a, Vec<Value>> {
+        Box::pin(unconstrained(self.0.req_packed_commands(pipeline, offset, count)))
+    }
+
+    fn get_db(&self) -> i64 {
+        self.0.get_db()
+    }
+}
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> anyhow::Result<()> {
@@ -18,7 +59,7 @@ async fn main() -> anyhow::Result<()> {
         anyhow::bail!("usage: busy_client URL NAME WAYS SEED SCANNED");
     };
     let (seed, scanned): (u64, u64) = (seed.parse()?, scanned.parse()?);
-    let client = ClusterClient::new([url])?.get_async_connection().await?;
+    let client = ClusterClient::new([url])?.get_async_generic_connection().await?;
     let workers = ways.split(',').zip(0..).map(|(way, number)| {
         work(
             client.clone(),
