@@ -5,7 +5,6 @@ for the members "as long as any request waits" (docs/local-gateway.md, Limits), 
 Every member is down for 2 s, three times. Meanwhile four default redis-py clients of one `ebb gateway` each begin a watched
 transaction on a key of their own, 20 ms apart. Each must run, as on 0.6.0. With --control there is only one client.
 """
-# Expected to fail: the bug is open.
 
 import redis
 from harness import *

@@ -63,7 +63,7 @@ struct Unspread {
     tag: Tag,
     noted: NotedSlot,
     fails_at: Time,
-    /// A local gateway that has saved its own note waits this long, since the members that carry the other may return.
+    /// A local gateway waits this long unless its own disk has failed, since the members that carry its notes may return.
     patient_until: Time,
 }
 
@@ -214,7 +214,7 @@ impl<S> Connection<S> {
         while let Some(&Unspread { tag, ref noted, fails_at, patient_until }) = self.watching.unspread.front()
         {
             if !noted.is_spread() {
-                let limit = if noted.is_spread_for_its_address() { patient_until } else { fails_at };
+                let limit = if noted.has_failed_to_save() { fails_at } else { patient_until };
                 let Some(reply) = self.replies.ready(tag + 1).filter(|_| limit <= now) else { return };
                 if tag >= self.watching.open_from && !reply.starts_with(b"-") {
                     self.replies.replace(tag + 1, UNNOTED);

@@ -125,7 +125,8 @@ pub struct Loss {
     ending: Ending,
 }
 
-/// Keeps one connection's watch of a slot in its two callers' notes. It has a bit for each that has been spread.
+/// Keeps one connection's watch of a slot in its two callers' notes. It has a bit for each that has been spread, and
+/// [`Self::DISK_IS_SILENT`].
 #[derive(Clone, Default)]
 pub struct NotedSlot(Arc<AtomicU8>);
 
@@ -210,14 +211,16 @@ pub struct Notes {
 }
 
 impl NotedSlot {
+    const DISK_IS_SILENT: u8 = 0b100;
+
     /// Whether most holders have each note, and all who answer.
     pub fn is_spread(&self) -> bool {
-        self.0.load(Relaxed) == 0b11
+        self.0.load(Relaxed) & 0b11 == 0b11
     }
 
-    /// At a local gateway, that takes only its own disk.
-    pub fn is_spread_for_its_address(&self) -> bool {
-        self.0.load(Relaxed) & 0b01 != 0
+    /// Whether a local gateway's own disk has had its time, and hasn't saved the note for the watcher's address.
+    pub fn has_failed_to_save(&self) -> bool {
+        self.0.load(Relaxed) & (Self::DISK_IS_SILENT | 0b01) == Self::DISK_IS_SILENT
     }
 
     fn bit(caller: Caller) -> u8 {

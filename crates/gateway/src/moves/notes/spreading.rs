@@ -68,12 +68,18 @@ impl Notes {
             let others = self.rankings.audience().into_iter();
             self.outbox.extend(others.map(|to| (to, NoteMessage::Keep { number, notes: Vec::new() })));
         }
+        let unsaved = self.unanswered.get(&(self.me.gateway, false));
+        let is_disk_silent = unsaved.is_some_and(|(since, _)| now >= *since + QUORUM_WITHIN);
         for Unspread { caller, quorum, slots } in unspread {
+            let mark = |bit| slots.iter().for_each(|slot| _ = slot.0.fetch_or(bit, Relaxed));
             if round.meets(&quorum, self.me) {
-                slots.iter().for_each(|slot| _ = slot.0.fetch_or(NotedSlot::bit(caller), Relaxed));
-            } else {
-                self.change(caller, now);
+                mark(NotedSlot::bit(caller));
+                continue;
             }
+            if is_disk_silent && self.rankings.is_private(caller.source) {
+                mark(NotedSlot::DISK_IS_SILENT);
+            }
+            self.change(caller, now);
         }
     }
 

@@ -163,6 +163,27 @@ fn a_watch_whose_letters_were_lost_is_noted_as_soon_as_there_is_another_way() {
     }
 }
 
+#[test]
+fn only_its_own_disk_makes_a_local_gateway_give_a_watch_up_early() {
+    for is_full in [false, true] {
+        let (mut cluster, guest, mut watches) = (Cluster::with_guests(), GUESTS[0], Vec::new());
+        cluster.offices.clear();
+        cluster.full_disks.extend(is_full.then_some(guest));
+        // All but the first come during another's round.
+        for _ in 0..400 {
+            let now = cluster.now;
+            watches.push((cluster.notes(guest).add(callers(0), 7, Weak::new(), now), now));
+            cluster.step();
+            for (place, (noted, began)) in watches.iter().enumerate() {
+                let rounds = if place == 0 { 1 } else { 2 };
+                if !is_full || cluster.now > *began + rounds * QUORUM_WITHIN {
+                    assert_eq!((noted.has_failed_to_save(), noted.is_spread()), (is_full, false), "{place}");
+                }
+            }
+        }
+    }
+}
+
 /// A first transaction at a local gateway whose members return after so long. Returns how long its answer takes.
 fn through_an_outage(cluster: &mut Cluster, outage: Duration) -> (Duration, Option<Refusal>) {
     let (attempt, began, mut line) = (cluster.attempt(), cluster.now, Line::default());
