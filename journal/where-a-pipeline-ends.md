@@ -11,7 +11,7 @@ A guess may end a wait. It never overrules unread replies, a reply that is owed,
 
 ## How much to remember
 
-A head in short parts has the same bytes as calls that were awaited one by one. So each part that is kept can cost a needless `UNCERTAIN`. We reasoned about these options, and built only the last.
+A head in short parts has the same bytes as calls that were awaited one by one. So each part that is kept can cost a needless `UNCERTAIN`. We reasoned about these options, and built the last, and later the third beside it.
 
 | Option | Covers | Needless errors when a connection is given up |
 | --- | --- | --- |
@@ -23,6 +23,9 @@ A head in short parts has the same bytes as calls that were awaited one by one. 
 The third looked exact. But whatever cut the first try at its commands' ends is likely to cut the resend there too, as the proxy of our own script does. A network cuts only after a full segment, so even two short parts take a proxy.
 The exception for loops keeps the control of `one_cancel_refuses_writes_for_15_s`, which allows two failures.
 
+The two cover different heads, so a gateway now has both, with the third for a connection's last 128 writes. One case is left, and no rule closes it. A proxy cuts twelve equal `INCR`s apart, in the first try and in the resend.
+The gateway then gets the same bytes at the same times as from a loop that awaits each call, and gives its connection up at the twelfth. The first needs twelve refusals, and any longer pipeline more. The loop may get two.
+
 ## Refusals that fit in the client's socket
 
 The client's machine acknowledges them, and nothing tells whether its program has read them. We found nothing that helps:
@@ -30,8 +33,11 @@ The client's machine acknowledges them, and nothing tells whether its program ha
 - Closing the connection makes the library resend the whole pipeline, with the head that ran.
 - Refusing the next send as well only moves the gap, and fails an honest pipeline each time.
 - A longer silence delays every refused pipeline's last reply, which must come within the library's timeout.
+- The window that the client's machine advertises doesn't tell either. With 1, 10, 100 and 300 refusals in its socket, `tcpi_snd_wnd` was the same to the byte whether its program had read them or not. It first differed at 600, which nearly fill the socket.
+- The gateway could end its stream behind the refusals, read on, and refuse the resend by its digests. A pool that has read them finds the connection closed, and takes another. We didn't build it, since an asyncio client or a proxy can miss that close,
+  and would resend its next, honest pipeline into needless errors. An overloaded gateway would also get a new login for each refused pipeline.
 
-So that case stays open, with a script.
+While the connection stays open, a client that reads its refusals and then calls again sends the very packets of one that calls first. So that case stays open, with a script.
 
 ## Two processes
 

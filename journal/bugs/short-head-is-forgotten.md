@@ -11,6 +11,9 @@ And 30 s of silence made a connection idle, even if the gateway had been frozen 
 
 **Cost.** A connection that is given up can cost nine needless `UNCERTAIN`s for short calls where it cost one, and two if it repeats one call.
 
-**What is left.** A head in more than eight short parts, each cut exactly between two commands (`head_in_many_short_parts_runs_twice`).
+**A second fix.** A head in more than eight short parts still ran twice (`head_in_many_short_parts_runs_twice`). A connection now also keeps its last 128 writes, and each counts against a send that is long enough to hold it and all that followed.
+That takes up to 4 KiB for a pool's connection. A loop of equal calls that gives its connection up can now cost its next pipeline of such calls an error for each.
+
+**What is left.** A head in more than eight short parts whose resend is cut too, or that has over 128 writes (`head_that_is_cut_twice_runs_twice`). [Why it stays](../where-a-pipeline-ends.md#how-much-to-remember).
 
 **Tests.** `a_head_that_came_in_short_parts_runs_once_even_across_an_upgrade`, `the_latest_short_parts_are_remembered_too_...`, and `regressions/wrong/short_head_is_forgotten_and_runs_twice.py`.

@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A gateway that sees redis-py give a connection up answers `UNCERTAIN` to its equal writes for 15 s (docs/client-details.md).
 
 Asyncio redis-py sends twelve INCRs and a SET through a proxy that passes on one INCR at a time, and then stalls until the client has
-timed out. Those look like calls that were awaited one by one, of which the gateway remembers only the last eight. With --control
-there are eight.
+timed out. Those look like calls that were awaited one by one, of which only the last eight count against any send. The resend
+comes whole, so the others must count too. With --control there are eight.
 """
 
 import asyncio

@@ -419,7 +419,8 @@ impl<S> Connection<S> {
         if self.keeps_replies_of_stopover() && !self.is_ending && all <= MOST_KEPT_BYTES {
             return all;
         }
-        let Some(departure) = self.departure.as_ref().filter(|_| !self.is_ending) else { return 0 };
+        let for_refusal = all.min(self.keeps_last_byte_of_refusal().into());
+        let Some(departure) = self.departure.as_ref().filter(|_| !self.is_ending) else { return for_refusal };
         match departure.state {
             _ if matches!(self.late_login, LateLogin::Kept(..)) => all,
             // It may await each `QUEUED`, and can't be sealed before its `EXEC` anyway.
@@ -441,7 +442,7 @@ impl<S> Connection<S> {
             {
                 all
             }
-            _ => 0,
+            _ => for_refusal,
         }
     }
 

@@ -126,7 +126,7 @@ impl<S: Socket> Connection<S> {
         let caller = self.caller(backend.source());
         let has_crossed = backend.moves(|moves, now| {
             let missed = &mut moves.missed_replies;
-            missed.has_any(caller, now) && missed.take(caller, digest(&request.commands()), now)
+            missed.has_any(caller, 0, now) && missed.take(caller, digest(&request.commands()), 0, now)
         });
         if has_crossed { Gate::SendAway(Bytes::from_static(CROSSED)) } else { Gate::Open }
     }

@@ -18,7 +18,7 @@ use super::gate::CUT_OFF;
 use super::verdict::Gate;
 use super::{Backend, Connection, Dismissal, Socket};
 use crate::forward::{Tag, Unsettled};
-use crate::moves::{Caller, MOST_MISSED, Moves};
+use crate::moves::{Caller, MOST_MISSED, MissedWrites, Moves};
 use crate::ranking::Source;
 
 const MAY_HAVE_RUN: &str =
@@ -29,8 +29,10 @@ const PROMPT: Duration = Duration::from_millis(500);
 const GIVEN_UP_WITHIN: Duration = Duration::from_secs(30);
 /// Long pipelines in a row look like the parts of one, so a part is kept for only this long, or twice that.
 const PARTS_KEPT_FOR: Duration = Duration::from_secs(15);
-/// A head that comes in more short parts than this is forgotten. Each one that is kept can cost a needless error.
+/// So many short parts count against any send, since a resend may be cut too. Each can cost a needless error.
 const MOST_EARLIER: usize = 8;
+/// Among so many writes, older ones count against a send that is long enough to hold them and all that followed.
+const MOST_RECENT: usize = 128;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// No event says that a client has taken its replies.
 const ASK_SOCKET_EVERY: Duration = Duration::from_millis(50);
@@ -43,6 +45,8 @@ pub(super) struct LastPipeline {
     kept_since: Time,
     /// The writes of those that seemed to end before it, with when they ended. They may be its head.
     earlier: VecDeque<(Vec<u64>, Time)>,
+    /// Its connection's latest writes, with where and when their parts began.
+    recent: VecDeque<(u64, u64, Time)>,
     /// Of the latest part, among the connection's bytes.
     part: Range<u64>,
     part_began: Time,
@@ -62,6 +66,7 @@ pub(super) struct LastPipeline {
 pub(super) struct PassedPipeline {
     writes: Vec<u64>,
     earlier: Vec<Vec<u64>>,
+    recent: Vec<(u64, u64)>,
     part_bytes: u64,
     part_began_ago: Duration,
     may_be_cut: bool,
@@ -130,6 +135,17 @@ impl LastPipeline {
     fn add(&mut self, digest: u64) {
         let [writes, _] = &mut self.writes;
         writes.extend((writes.len() < MOST_MISSED).then_some(digest));
+        if self.recent.len() >= MOST_RECENT {
+            self.recent.pop_front();
+        }
+        self.recent.push_back((digest, self.part.start, self.part_began));
+    }
+
+    /// Each with the length of a pipeline that would have had it and all later commands.
+    fn recent(&self, now: Time) -> Vec<(u64, u64)> {
+        let fresh = self.recent.iter().filter(|(_, _, at)| now <= *at + GIVEN_UP_WITHIN);
+        // A part that a predecessor read began before this connection's first byte.
+        fresh.map(|(digest, start, _)| (*digest, self.part.end.wrapping_sub(*start))).collect()
     }
 
     fn count(&self) -> usize {
@@ -141,13 +157,16 @@ impl LastPipeline {
     }
 
     /// Those that a resend may have.
-    fn into_writes(self, now: Time) -> Vec<u64> {
+    fn into_writes(self, now: Time) -> MissedWrites {
+        let mut older = self.recent(now);
         let (last, mut heads) = (self.writes.concat(), Self::heads(self.earlier, now));
         // A loop that repeats one call would otherwise pay for each of them.
         if heads.len() == MOST_EARLIER && heads.iter().all(|writes| *writes == last) {
             heads.truncate(1);
         }
-        heads.into_iter().flatten().chain(last).collect()
+        let latest = Vec::from_iter(heads.into_iter().flatten().chain(last));
+        older.truncate(older.len().saturating_sub(latest.len()));
+        MissedWrites { latest, older }
     }
 }
 
@@ -234,10 +253,11 @@ impl<S> Connection<S> {
     /// Returns whether its caller has missed the reply to this write, or with `None` to any.
     fn await_missed(&mut self, digest: Option<u64>, backend: &mut impl Backend, now: Time) -> bool {
         let caller = self.caller(backend.source());
+        let send_bytes = self.bytes_read.saturating_sub(self.last_pipeline.part.start);
         let unsettled = backend.moves(|Moves { missed_replies, .. }, now| {
             let is_missed = match digest {
-                Some(digest) => missed_replies.take(caller, digest, now),
-                None => missed_replies.has_any(caller, now),
+                Some(digest) => missed_replies.take(caller, digest, send_bytes, now),
+                None => missed_replies.has_any(caller, send_bytes, now),
             };
             is_missed.then(|| missed_replies.unsettled(caller, now))
         });
@@ -301,7 +321,7 @@ impl<S> Connection<S> {
         source: Source,
         has_unacknowledged_bytes: impl FnOnce(&S) -> bool,
         now: Time,
-    ) -> Option<(Caller, Vec<u64>)> {
+    ) -> Option<(Caller, MissedWrites)> {
         let pipeline = std::mem::take(&mut self.last_pipeline);
         if pipeline.count() == 0 || self.has_been_idle(now) {
             return None;
@@ -328,7 +348,8 @@ impl<S> Connection<S> {
 
     /// About how much its [`Snapshot`](super::Snapshot) has to encode.
     pub fn bytes_to_pass_on(&self) -> usize {
-        self.session.held_bytes() + size_of::<u64>() * self.last_pipeline.count()
+        let numbers = self.last_pipeline.count() + 2 * self.last_pipeline.recent.len();
+        self.session.held_bytes() + size_of::<u64>() * numbers
     }
 
     pub(super) fn pass_pipeline_on(&mut self, now: Time) -> Option<Box<PassedPipeline>> {
@@ -337,6 +358,7 @@ impl<S> Connection<S> {
         (matters && !self.has_been_idle(now)).then(|| {
             Box::new(PassedPipeline {
                 writes: pipeline.writes.concat(),
+                recent: pipeline.recent(self.last_read),
                 earlier: LastPipeline::heads(pipeline.earlier, self.last_read),
                 part_bytes: pipeline.part.end - pipeline.part.start,
                 part_began_ago: now.saturating_sub(pipeline.part_began),
@@ -348,7 +370,9 @@ impl<S> Connection<S> {
 
     /// Returns how many of the connection's bytes to count as read already, which stand for the latest part.
     pub(super) fn inherit_pipeline(&mut self, passed: PassedPipeline, now: Time) -> u64 {
+        let place = |(digest, bytes)| (digest, passed.part_bytes.wrapping_sub(bytes), now);
         self.last_pipeline = LastPipeline {
+            recent: passed.recent.into_iter().map(place).collect(),
             writes: [passed.writes, Vec::new()],
             kept_since: now,
             earlier: passed.earlier.into_iter().map(|writes| (writes, now)).collect(),
@@ -379,7 +403,7 @@ mod tests {
             pipeline.note(end, now);
             pipeline.add(write);
         }
-        let mut writes = pipeline.into_writes(now);
+        let mut writes = pipeline.into_writes(now).latest;
         writes.sort_unstable();
         writes
     }

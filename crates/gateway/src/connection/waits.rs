@@ -119,3 +119,15 @@ impl<S: Socket> Connection<S> {
         (due > now).then_some(due)
     }
 }
+
+impl<S> Connection<S> {
+    /// A refusal may have no reply to withhold, as after an upgrade. Its client's next pipeline must still come after its end.
+    pub(super) fn keeps_last_byte_of_refusal(&self) -> bool {
+        self.is_refusing()
+            && self.library.is_pooled
+            && self.replies.awaits_none()
+            && self.has_no_backlog()
+            && self.dismissal.is_none()
+            && !self.is_ending
+    }
+}

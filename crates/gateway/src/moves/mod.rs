@@ -45,6 +45,7 @@ pub use self::letter::{Caller, DELIVER_WITHIN, Letter, Message, Tie};
 pub(crate) use self::lost_watches::Refusal;
 pub(crate) use self::missed_replies::MOST_MISSED;
 use self::missed_replies::MissedReplies;
+pub use self::missed_replies::MissedWrites;
 use self::notes::Notes;
 pub(crate) use self::notes::{
     Author, Ending, Exchange, Inquired, Note, NoteMessage, NotedSlot, QUORUM_WITHIN, Watcher,

@@ -190,7 +190,9 @@ fn may_have_run(reply: &str) -> bool {
 
 #[test]
 fn a_head_that_came_in_short_parts_runs_once_even_across_an_upgrade() {
-    for (parts, upgrades) in [(2, false), (5, false), (1, true), (5, true)] {
+    for (parts, upgrades) in
+        [(2, false), (5, false), (1, true), (5, true), (12, false), (100, false), (12, true)]
+    {
         let mut pair = Pair::new();
         let mut first = pair.open(OLD, "redis-py");
         for _ in 0..parts {
@@ -220,6 +222,39 @@ fn a_refused_pipeline_stays_refused_while_its_replies_are_unread() {
     let replies = pair.ask(&mut line, &[WRITE; 10]);
     assert!(replies.len() == 1010 && replies.iter().all(|it| is_not_run(it)) && pair.store.is_empty());
     assert_eq!(pair.last_reply(&mut line, &[WRITE]), ":1\r\n");
+}
+
+#[test]
+fn a_refusal_that_is_passed_on_in_an_upgrade_ends_with_its_pipeline() {
+    for (pause, has_a_rest) in (3000..3050).step_by(10).flat_map(|it| [(it, false), (it, true)]) {
+        let mut pair = Pair::new();
+        let mut line = pair.open(OLD, "redis-py");
+        pair.frozen = Some(OLD);
+        line.send(&[(WRITE, None); 1000], pair.now);
+        pair.wait(4000);
+        pair.frozen = None;
+        pair.wait(1000);
+        pair.gateways[OLD].upgrade(pair.now);
+        pair.wait(pause);
+        let replies = pair.ask(&mut line, &vec![WRITE; has_a_rest.into()]);
+        assert!(replies.len() >= 1000 && replies.iter().all(|it| is_not_run(it)));
+        assert_eq!(pair.last_reply(&mut line, &[WRITE]), ":1\r\n", "{pause}");
+    }
+}
+
+#[test]
+fn a_loop_that_gives_a_connection_up_pays_for_no_more_calls_than_its_next_send_has() {
+    for (send, needless) in [(1, 2), (5, 5)] {
+        let mut pair = Pair::new();
+        let mut first = pair.open(OLD, "redis-py");
+        (0..200).for_each(|_| drop(pair.ask(&mut first, &vec![WRITE; 1])));
+        give_up(&mut pair, first);
+        let mut second = pair.open(OLD, "redis-py");
+        let refused = |replies: Vec<String>| replies.iter().filter(|it| may_have_run(it)).count();
+        let errors = refused(pair.ask(&mut second, &vec![WRITE; send]));
+        let later: usize = (0..50).map(|_| refused(pair.ask(&mut second, &[WRITE]))).sum();
+        assert!(errors <= needless && later <= 2, "{send}: {errors}, {later}");
+    }
 }
 
 #[test]

@@ -132,7 +132,8 @@ impl Gateway {
     /// Its connections go on as a new process would have them.
     #[cfg(test)]
     pub fn upgrade(&mut self, now: Time) {
-        for (source, connection, forwarded) in std::mem::take(&mut self.clients) {
+        for (source, mut connection, forwarded) in std::mem::take(&mut self.clients) {
+            connection.prepare_to_move(true);
             let (side_port, (socket, snapshot)) = (connection.side_port, connection.into_parts(now));
             let mut connection = Connection::new(socket, 1, now);
             (connection.side_port, connection.is_admitted) = (side_port, true);
