@@ -106,3 +106,16 @@ increments the key, and a third does so in a transaction. On a healthy cluster, 
 
 The first of the two cases with several faults shows on real processes, and is open (`lone_holder_that_missed_a_note_runs_exec`). To the holder that is left, it looks like the loss of two gateways with no watch at all. We weighed two fixes, and built neither.
 Needing two holders of each recent ranking refuses every first transaction for a minute after that loss, which `dead_hosts_stop_ordinary_transactions` forbids. Needing all three for a note lets one frozen gateway fail every `WATCH` until the map drops it. The second case wasn't run.
+
+### A third look
+
+We built the first of those, which is one line. It refused transactions on slots that nobody had watched, at every gateway, after any two holders had died (`every_gateway_knows_of_a_watch_after_its_own_has_died_with_any_other`, `holders_that_die_in_turn_stop_only_what_was_watched`).
+
+No rule among three gateways does better. Call them A, B and C. In one history, C's links to A and B fail, a `WATCH` is answered on their two notes, and both die. In the other they die at the moment when those links failed, and there is no watch.
+C and the members get the same letters, apart from a difference in the time of death that is shorter than it takes to detect one. So one of three things must go: the `WATCH` while one holder is silent, the plain transaction after two are lost, or this `EXEC`. The first two need one and two faults, and this needs three.
+
+| Option | Verdict |
+| --- | --- |
+| A holder that has just restarted doesn't count as the last of its ranking | On paper. It would pass the script, in which C is killed, and leave the history above. It needs a letter by which a holder learns that it has caught up |
+| A fourth gateway takes the note in the silent one's place | On paper. It narrows the case where there are four, and a `WATCH` would wait for a second round |
+| The key's shard takes the note in its place | This would close it. But members would store something new, which 0.6.0 couldn't open after a rollback, so it needs a new format |

@@ -17,7 +17,8 @@ with Lab() as lab:
         codes = race((["retire", f"{zone}-1"], None), (["retire", f"{zone}-2"], None))
         lab.expect(codes == [0, 3], f"retiring both hosts of zone {zone}: one is refused {codes}")
         lab.ebb("retire", f"{zone}-1", f"{zone}-2", "--undo")
-        apply = ["apply", "-f", "-", "--if-generation", lab.get("clusters")["db"]["generation"]]
+        # A scale may have replaced either size, and `--force` leaves the generation as the only guard.
+        apply = ["apply", "-f", "-", "--force", "--if-generation", lab.get("clusters")["db"]["generation"]]
         codes = race((apply, lab.spec(members=6)), (apply, lab.spec(members=13)))
         lab.expect(codes[0] == 0 != codes[1], f"two guarded applies: one wins {codes}")
         race(

@@ -19,11 +19,13 @@ with Lab() as lab:
     lab.ebb("scale", "db", "--window", f"{(hour + 6) % 24:02}:00-{(hour + 7) % 24:02}:00")
     time.sleep(65)
     assert lab.stages()[leaver][-1] == "excluded"
+    # If the leader is slow to restart, the leaver takes these back.
+    moved = before[leaver] - lab.shards_of(leaver)
     if "--control" not in sys.argv:
         leader = lab.status()["coordinatorHealth"]["leader"]
         lab.say(f"the leader is {leader}, and the leaver {leaver}")
         lab.ebb("chaos", "kill", leader)
     time.sleep(15)
-    keys = damage(lab, leaver, one_key_of_each(lab, before[leaver] - lab.shards_of(leaver)), set(before) - {leaver})
+    keys = damage(lab, leaver, one_key_of_each(lab, moved), set(before) - {leaver})
     lab.ebb("scale", "db", "--window", "any")
     judge(lab, leaver, keys)
