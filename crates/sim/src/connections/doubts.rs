@@ -247,7 +247,7 @@ fn a_loop_that_gives_a_connection_up_pays_for_no_more_calls_than_its_next_send_h
     for (send, needless) in [(1, 2), (5, 5)] {
         let mut pair = Pair::new();
         let mut first = pair.open(OLD, "redis-py");
-        (0..200).for_each(|_| drop(pair.ask(&mut first, &vec![WRITE; 1])));
+        (0..200).for_each(|_| drop(pair.ask(&mut first, &[WRITE])));
         give_up(&mut pair, first);
         let mut second = pair.open(OLD, "redis-py");
         let refused = |replies: Vec<String>| replies.iter().filter(|it| may_have_run(it)).count();
