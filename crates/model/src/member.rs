@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ebb_director::SessionId;
 use ebb_gateway::wire::Verdict;
-use ebb_member::core::{Core, Identity, Measured, Notes, Outputs};
+use ebb_member::core::{Core, Identity, Measured, Notes, Outputs, Pace};
 use ebb_protocol::admin::{Change, MemberSpec};
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{COMMITS_LAG_AFTER, HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report};
@@ -46,6 +46,7 @@ pub struct Member {
     pub neighbours_commits: BTreeMap<ShardId, Position>,
     /// What a power cut is sure to leave of `map_version`.
     pub synced_map_version: u64,
+    saved_pace: Pace,
     pub notes_hang: bool,
     pub disk_free_bytes: u64,
     pub process: Option<Process>,
@@ -157,6 +158,7 @@ impl<H: Hardware> World<H> {
                 commits: BTreeMap::new(),
                 map_version: 0,
                 synced_map_version: 0,
+                saved_pace: Pace::default(),
                 notes_hang: false,
                 neighbours_commits: BTreeMap::new(),
                 disk_free_bytes: spec.capacity_bytes,
@@ -193,6 +195,7 @@ impl<H: Hardware> World<H> {
         let mut core = Core::new(identity, store, Features::default());
         let (commits, neighbours_commits) = (member.commits.clone(), member.neighbours_commits.clone());
         core.recall(Notes { commits, neighbours_commits, map_version: member.map_version });
+        *core.pace() = member.saved_pace.clone();
         self.member(id).process = Some(Process {
             boot,
             core,
@@ -221,6 +224,7 @@ impl<H: Hardware> World<H> {
             member.commits = process.core.commits().all().clone();
             member.neighbours_commits = process.core.neighbours().heard().clone();
             member.map_version = process.core.map_version();
+            member.saved_pace = process.core.pace().after_restart();
             let (disk, high_water) = process.core.store().clone().crash(0);
             (member.disk, member.high_water) = (disk, Some(high_water));
         }

@@ -119,6 +119,11 @@ impl Default for Pace {
 }
 
 impl Pace {
+    /// What the member's next process begins with.
+    pub fn after_restart(&self) -> Self {
+        self.hardware.into()
+    }
+
     pub(super) fn obey(&mut self, order: PaceOrder) {
         self.order = order;
     }
