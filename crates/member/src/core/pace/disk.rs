@@ -17,6 +17,8 @@ const FIRST_CEILING: f64 = 120e6;
 const LOWEST_RATE: f64 = 4e6;
 /// A step up, in parts of the rate. A step past a cap stalls the disk for that part of the time.
 const STEPS: std::ops::RangeInclusive<f64> = 0.004..=0.15;
+/// The step until the disk first stalls. A cap's saved-up bytes hide most of any step, so this one stalls it little more.
+const FIRST_STEP: f64 = 0.3;
 /// The ceiling's limit, in parts of the highest rate. One that had run further ahead would let a burst stall the disk.
 const HEADROOM: f64 = 1.3;
 /// The new ceiling, in parts of the rate that stalled the disk.
@@ -50,7 +52,7 @@ impl Default for DiskRate {
     fn default() -> Self {
         Self {
             ceiling: FIRST_CEILING,
-            step: *STEPS.end(),
+            step: FIRST_STEP,
             stalled_at: 0.0,
             last_rate: 0.0,
             highest: 0.0,
@@ -89,12 +91,15 @@ impl DiskRate {
             let least = if self.stalls < 3 { 0.9 * self.highest.min(self.ceiling) } else { 0.0 };
             self.stalled_at = rate.max(least);
             self.ceiling = (self.stalled_at * MARGIN).max(LOWEST_RATE);
-            self.step = (self.step / 4.0).max(*STEPS.start());
+            self.step = (self.step.min(*STEPS.end()) / 4.0).max(*STEPS.start());
         } else if is_held_back && !has_stalled && (is_safe || worst <= NOISE.0 * self.noise) {
-            if self.ceiling > self.stalled_at * 1.05 {
+            let has_ever_stalled = self.stalled_at > 0.0;
+            if has_ever_stalled && self.ceiling > self.stalled_at * 1.05 {
                 self.step = (self.step * 2.0).min(*STEPS.end());
             }
-            self.ceiling = (self.ceiling * (1.0 + self.step)).min(FIRST_CEILING.max(HEADROOM * self.highest));
+            // The mean of two heartbeats lags too far behind the first steps.
+            let highest = if has_ever_stalled { self.highest } else { self.highest.max(present) };
+            self.ceiling = (self.ceiling * (1.0 + self.step)).min(FIRST_CEILING.max(HEADROOM * highest));
         }
     }
 

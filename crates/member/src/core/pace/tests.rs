@@ -91,6 +91,17 @@ fn it_stays_just_under_the_cap_of_a_disk() {
 }
 
 #[test]
+fn a_quick_disk_is_found_within_a_second() {
+    let mut machine = Machine::calm_at(2, f64::MAX);
+    for _ in 0..4 {
+        let rate = machine.allowance.disk.writes.unwrap();
+        let (bytes, busy) = (rate * HEARTBEAT_INTERVAL.as_secs_f64(), HEARTBEAT_INTERVAL.mul_f64(rate / 2e9));
+        machine.beat(Some(2), BulkUse { bytes: bytes as u64, busy, ..BulkUse::NONE });
+    }
+    assert!(machine.allowance.disk.writes > Some(330e6), "{:?}", machine.allowance);
+}
+
+#[test]
 fn stalls_that_come_at_any_rate_do_not_pass_for_a_cap() {
     let lone = |heartbeat: u64| [heartbeat % 2 * 30, 0];
     let frequent = |heartbeat: u64| [15 + heartbeat % 3, 10 + heartbeat % 5];
