@@ -45,6 +45,8 @@ pub(crate) struct Planning {
     planned_at: Time,
     /// Each shard's size at that time.
     planned_bytes: Vec<u64>,
+    /// Levelling waits until then, so that neither the leavers' proofs nor the end of their operation waits for it.
+    level_from: Time,
 }
 
 /// Marks a plan that must be made again after its repairs, in a way that a new leader sees too.
@@ -68,6 +70,11 @@ impl Planning {
 
     pub fn note_applied(&mut self) {
         self.in_flight = false;
+    }
+
+    /// Copies have changed their receivers, so the members' balance is to be checked once the moves are over.
+    pub fn note_reassignment(&mut self) {
+        self.planned_bytes.clear();
     }
 
     pub fn left_some_unplaced(&self) -> bool {
@@ -151,7 +158,10 @@ impl Planning {
         if age >= RETRY_INTERVAL && lacks_room {
             return true;
         }
-        if age < REVIEW_INTERVAL || !view.unfinished.is_empty() {
+        if view.map.members.values().any(|member| member.standing == Standing::Excluded) {
+            self.level_from = view.now + REVIEW_INTERVAL;
+        }
+        if age < REVIEW_INTERVAL || view.now < self.level_from || !view.unfinished.is_empty() {
             return false;
         }
         self.planned_at = view.now;

@@ -1,26 +1,24 @@
 //! Changes the plan, so that the receiver that would finish last passes copies to those that would finish first.
 //! `copies::reassign` has the rules, and finds the late copies.
 //!
-//! A shard goes to a replica set that is in use if any will do. A new set is opened only while the cluster has fewer
-//! than is usual for its members, leavers included, or for a repair, or for a receiver that crawls. A small request may also
-//! open sets among members that share shards already, or it would wait for the one or two members that take its leaver's place.
+//! A shard goes to a replica set that is in use if any will do. A new set is opened for a receiver that is behind while
+//! the cluster has fewer than is usual for its members, leavers included, and at any time for a repair or a slow
+//! receiver. A small request may also open sets among members that share shards already, or it would wait for the one or
+//! two members that take its leaver's place.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::copies::Copies;
-use crate::copies::backlog::{Backlog, Backlogs, GAIN_IF_BEGUN, LEAST_GAIN_SECONDS, Pending};
+use crate::copies::backlog::{Backlog, Backlogs, GAIN_IF_BEGUN, LEAST_GAIN_SECONDS, Lag, Pending, Refusal};
 use crate::facts::View;
-use crate::placement::{Reassignment, Set, only_in, swapped, usual_sets};
+use crate::placement::{Leeway, Reassignment, Set, only_in, swapped, usual_sets};
 use crate::planning::{Planner, Planning};
 use crate::proposer::Proposer;
 
 /// How many times as long a copy must take where it is, to be moved before it has begun.
 const GAIN_IF_WAITING: f64 = 1.1;
-
-/// A receiver that never reaches this part of the median one's speed is at fault, and no longer just a slower machine.
-const CRAWL: f64 = 0.25;
 
 /// Only so many of the latest receivers are looked at in one round.
 const EXTREMES: usize = 32;
@@ -35,11 +33,18 @@ struct Round<'a> {
     layout: Reassignment<'a>,
     backlogs: BTreeMap<usize, Backlog>,
     lone_speed: f64,
-    /// A receiver crawls if its best speed is under this many bytes a second.
-    crawl: f64,
     most_sets: usize,
     is_of_a_small_request: bool,
     weighed: usize,
+}
+
+/// A way to relieve a receiver of one copy.
+struct Move {
+    copy: Pending,
+    from: Set,
+    to: Set,
+    /// When the last of its new receivers would finish.
+    seconds: f64,
 }
 
 impl Planning {
@@ -50,10 +55,7 @@ impl Planning {
         }
         let candidates = planner.present_candidates();
         let by_site = |(member, backlog)| Some((*candidates.index.get(&member)?, backlog));
-        let mut speeds = Vec::from_iter(by_receiver.values().map(|it| it.best_bytes_per_second));
-        speeds.sort_by(f64::total_cmp);
         let mut round = Round {
-            crawl: speeds.get(speeds.len() / 2).map_or(0.0, |median| median * CRAWL),
             view,
             members: &candidates.members,
             layout: planner.as_planned(&candidates),
@@ -67,14 +69,15 @@ impl Planning {
         while settled.len() < EXTREMES && round.weighed < MOST_WEIGHED {
             let unsettled = round.backlogs.iter().filter(|(site, _)| !settled.contains(*site));
             let latest = unsettled.max_by(|first, second| first.1.seconds().total_cmp(&second.1.seconds()));
-            let Some((&from, &Backlog { is_far_behind, .. })) = latest else { break };
-            if round.relieve(from, false) || is_far_behind && round.relieve(from, true) {
+            let Some((&from, _)) = latest.filter(|(_, it)| it.bytes > 0.0) else { break };
+            if round.relieve(from) {
                 has_changed = true;
             } else {
                 settled.insert(from);
             }
         }
         if has_changed {
+            self.note_reassignment();
             self.propose_homes(planner, &candidates, view.map.plan_basis, round.layout.finish(), proposer);
         }
     }
@@ -82,54 +85,90 @@ impl Planning {
 
 impl Round<'_> {
     /// Returns whether one of the site's copies went elsewhere.
-    fn relieve(&mut self, from: usize, is_in_need: bool) -> bool {
-        let mut copies = self.backlogs[&from].copies.clone();
+    fn relieve(&mut self, site: usize) -> bool {
+        let mut refusals = BTreeSet::new();
+        let (moves, lag) = (self.moves(site, &mut refusals), self.backlogs[&site].lag);
+        for is_in_need in [false, true].into_iter().filter(|it| !it || lag >= Lag::FarBehind) {
+            for &Move { copy, from, to, .. } in &moves {
+                let leeway = match is_in_need {
+                    false => Leeway::Even,
+                    true if lag == Lag::Slow && copy.is_from_leaver => Leeway::NoFloor,
+                    true => Leeway::Tolerable,
+                };
+                match self.layout.try_move(copy.shard.0.into(), to, leeway) {
+                    Err(refusal) => _ = refusals.insert((copy.shard, refusal)),
+                    Ok(()) => {
+                        tracing::debug!(member = %self.members[site], shard = %copy.shard, copy.has_begun, ?lag, "a copy moves");
+                        self.note_move(copy, from, to);
+                        return true;
+                    }
+                }
+            }
+        }
+        let (member, seconds) = (self.members[site], self.backlogs[&site].seconds());
+        for (shard, why) in refusals.into_iter().filter(|_| lag > Lag::Slight) {
+            tracing::debug!(%member, %shard, ?lag, seconds = format!("{seconds:.1}"), why, "a late copy stays");
+        }
+        false
+    }
+
+    /// The moves that would end the site's copies sooner, the cheapest first.
+    fn moves(&mut self, site: usize, refusals: &mut BTreeSet<(ShardId, Refusal)>) -> Vec<Move> {
+        let mut copies = self.backlogs[&site].copies.clone();
         copies.sort_by_key(|it| (it.has_begun, (it.bytes - it.bytes_left) as u64, it.bytes as u64));
         let (mut moves, mut seen) = (Vec::new(), BTreeSet::new());
         for copy in copies {
-            let Some(set) = self.layout.set_of(copy.shard.0.into()) else { continue };
+            refusals.extend(copy.refusal.map(|why| (copy.shard, why)));
+            let from = self.layout.set_of(copy.shard.0.into()).filter(|_| copy.refusal.is_none());
+            let Some(from) = from else { continue };
             // The shard's other copies go with it, if they haven't begun.
             let stays =
-                |site: &usize| *site != from && self.pending(*site, copy.shard).is_none_or(|it| it.has_begun);
-            let fixed = Vec::from_iter(set.into_iter().filter(stays));
-            if !seen.insert((set, fixed.clone(), copy.has_begun)) {
+                |it: &usize| *it != site && self.pending(*it, copy.shard).is_none_or(|it| it.has_begun);
+            let fixed = Vec::from_iter(from.into_iter().filter(stays));
+            if !seen.insert((from, fixed.clone(), copy.has_begun, copy.false_starts)) {
                 continue;
             }
-            let situation = self.view.situation(copy.shard);
-            let may_open = self.layout.sets_in_use() < self.most_sets
-                || is_in_need && self.backlogs[&from].best_bytes_per_second < self.crawl
-                || situation.live_copies() < COPIES && situation.owed().count() == 1;
-            let is_a_peer = |to: usize| {
-                set.into_iter().all(|site| site == from || !self.layout.sets_with(&[site, to]).is_empty())
-            };
-            let is_open = |to: &&usize| may_open || self.is_of_a_small_request && is_a_peer(**to);
-            let others = self.backlogs.keys().filter(|to| !set.contains(to)).filter(is_open);
             let mut targets = self.layout.sets_with(&fixed);
-            targets.extend(others.map(|to| swapped(set, from, *to)));
+            targets.extend(self.new_sets(site, copy.shard, from));
+            targets.retain(|to| !to.contains(&site));
             self.weighed += targets.len();
-            for target in targets.into_iter().filter(|target| !target.contains(&from)) {
-                let seconds =
-                    |to| self.seconds_if_better(copy, from, to, is_in_need).map(|it| (it * 1e3) as u64);
-                let Some(millis) = only_in(target, set).try_fold(0, |most, to| Some(seconds(to)?.max(most)))
-                else {
-                    continue;
-                };
-                let is_new = !self.layout.is_in_use(target);
-                let cost = (
-                    copy.has_begun,
-                    is_new,
-                    is_new && self.layout.joins_cells(target),
-                    self.layout.changes_zones(set, target),
-                    millis,
-                );
-                moves.push((cost, copy, set, target));
+            if !self.may_open_a_set(site, copy.shard) {
+                refusals.insert((copy.shard, "no replica set may be opened"));
             }
+            let mut whys = BTreeSet::new();
+            for to in targets {
+                let latest = |most: f64, other| Ok(self.seconds_if_better(copy, site, other)?.max(most));
+                match only_in(to, from).try_fold(0.0, latest) {
+                    Ok(seconds) => moves.push(Move { copy, from, to, seconds }),
+                    Err(why) => _ = whys.insert(why),
+                }
+            }
+            refusals.extend(whys.into_iter().map(|why| (copy.shard, why)));
         }
-        moves.sort_by_key(|(cost, ..)| *cost);
-        let made = moves
-            .into_iter()
-            .find(|(_, copy, _, to)| self.layout.try_move(copy.shard.0.into(), *to, is_in_need));
-        made.map(|(_, copy, set, target)| self.note_move(copy, set, target)).is_some()
+        moves.sort_by_cached_key(|&Move { copy, from, to, seconds }| {
+            let is_new = !self.layout.is_in_use(to);
+            let scatters = (is_new, is_new && self.layout.joins_cells(to));
+            (copy.has_begun, scatters, self.layout.changes_zones(from, to), (seconds * 1e3) as u64)
+        });
+        moves
+    }
+
+    fn may_open_a_set(&self, site: usize, shard: ShardId) -> bool {
+        let (lag, situation) = (self.backlogs[&site].lag, self.view.situation(shard));
+        lag >= Lag::Behind && self.layout.sets_in_use() < self.most_sets
+            || lag == Lag::Slow
+            || situation.live_copies() < COPIES && situation.owed().count() == 1
+    }
+
+    /// The sets that the shard may open, with another receiver in the site's place.
+    fn new_sets(&self, site: usize, shard: ShardId, set: Set) -> impl Iterator<Item = Set> {
+        let may_open = self.may_open_a_set(site, shard);
+        let is_a_peer =
+            move |to| set.into_iter().all(|it| it == site || !self.layout.sets_with(&[it, to]).is_empty());
+        let others = self.backlogs.keys().copied().filter(move |to| !set.contains(to));
+        others
+            .filter(move |to| may_open || self.is_of_a_small_request && is_a_peer(*to))
+            .map(move |to| swapped(set, site, to))
     }
 
     fn pending(&self, site: usize, shard: ShardId) -> Option<Pending> {
@@ -137,15 +176,19 @@ impl Round<'_> {
     }
 
     /// When `to` would finish with this copy too, if that is enough sooner than `from` will.
-    fn seconds_if_better(&self, copy: Pending, from: usize, to: usize, is_in_need: bool) -> Option<f64> {
-        let (late, early) = (&self.backlogs[&from], self.backlogs.get(&to)?);
+    fn seconds_if_better(&self, copy: Pending, from: usize, to: usize) -> Result<f64, Refusal> {
+        let late = &self.backlogs[&from];
+        let early = self.backlogs.get(&to).ok_or("another receiver's speed isn't known")?;
         let seconds = ((early.bytes + copy.bytes) / early.bytes_per_second).max(copy.bytes / self.lone_speed);
-        let gain = if copy.has_begun || is_in_need { GAIN_IF_BEGUN } else { GAIN_IF_WAITING };
+        let gain =
+            if copy.has_begun { GAIN_IF_BEGUN.powi(1 + copy.false_starts as i32) } else { GAIN_IF_WAITING };
+        if late.seconds() <= seconds * gain + LEAST_GAIN_SECONDS {
+            return Err("another receiver would gain too little");
+        }
         // Members of one machine differ only in their sources, which is no reason to leave them uneven.
         let machine = |site: usize| Copies::machine_of(self.view, self.members[site]);
-        let is_better = late.seconds() > seconds * gain + LEAST_GAIN_SECONDS
-            && (copy.is_from_leaver || (early.bytes > 0.0 && machine(from) != machine(to)));
-        is_better.then_some(seconds)
+        let is_of_use = copy.is_from_leaver || (early.bytes > 0.0 && machine(from) != machine(to));
+        is_of_use.then_some(seconds).ok_or("another receiver has its share")
     }
 
     fn note_move(&mut self, copy: Pending, from: Set, to: Set) {

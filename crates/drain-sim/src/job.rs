@@ -100,6 +100,9 @@ pub struct Job {
     /// Don't delete every pod half way
     #[arg(long)]
     pub no_deletion: bool,
+    /// The share of the bytes that has moved at that deletion
+    #[arg(long, default_value_t = 0.5)]
+    pub delete_at: f64,
     /// Seconds from that deletion until the last member is back
     #[arg(long, default_value_t = 2.5, default_value_if("real", "true", "1.0"))]
     pub restart: f64,
@@ -343,7 +346,7 @@ impl Job {
             if let Some(id) = victim.take_if(|_| moved >= half / 3 * 2) {
                 world.stop(id);
             }
-            if !is_deleted && moved >= half {
+            if !is_deleted && moved as f64 >= 2.0 * half as f64 * self.delete_at {
                 is_deleted = true;
                 delete_every_pod(world);
             }

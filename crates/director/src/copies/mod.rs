@@ -5,6 +5,7 @@
 //! how fast each end is. `reassign` then moves the copies that would end last. None of it is committed but the orders.
 
 pub(crate) mod backlog;
+mod intake;
 mod queue;
 mod reassign;
 mod schedule;

@@ -3,20 +3,20 @@
 //! The plan gives receivers equal shares, but their speeds differ. So the one that would finish last passes copies to
 //! those that would finish first, within the balance that placement allows. A copy that hasn't begun moves for a small
 //! gain. One that has loses its bytes, so it changes its receiver or its source only for a large one, and only once
-//! it has been late for as long as those bytes are worth. So a pause or a restart moves nothing. A shard's begun copy
-//! changes its receiver once at most, since one that is slow wherever it goes would otherwise never end.
+//! it has been late for as long as those bytes are worth. So a pause or a restart moves nothing. Each further start of
+//! a shard needs a larger gain, since one that is slow wherever it goes would otherwise never end.
 //!
-//! A receiver that stays far behind, with nobody to take its copies within that balance, may pass them on beyond it.
+//! The further a receiver [lags](Lag), the more is given up for it: replica sets, and the members' balance.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ebb_protocol::copy::CopyStage;
 use ebb_protocol::map::CopyOrder;
-use ebb_protocol::{MemberId, ShardId, Time};
+use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 
 use super::Copies;
-use super::backlog::{Backlog, Backlogs, GAIN_IF_BEGUN, LEAST_GAIN_SECONDS, Pending};
+use super::backlog::{Backlog, Backlogs, GAIN_IF_BEGUN, LEAST_GAIN_SECONDS, Lag, Pending};
 use super::speeds::FAR_QUICKER;
 use crate::facts::View;
 
@@ -28,8 +28,14 @@ const LEAST_INTERVAL_PER_SHARD: Duration = Duration::from_micros(100);
 const SPEED_UP_WHEN_ALONE: f64 = 1.25;
 /// A receiver is behind if it needs this many times as long as all do together.
 const BEHIND: f64 = 1.2;
-/// A receiver is far behind once it has been late for this many seconds, and by as many.
+/// A receiver is late if it needs this many times as long.
+const LATE: f64 = 1.3;
+/// A receiver is far behind once it has been late for a second, and by this many.
 const FAR_BEHIND_SECONDS: f64 = 2.0;
+/// A receiver with under this part of the median one's speed is at fault, and no longer just a slower machine.
+const SLOW: f64 = 0.5;
+/// Each of a shard's copies may meet a slow receiver.
+const MOST_FALSE_STARTS: usize = COPIES;
 
 /// Since when each receiver, or the one copy into it that is named, has been late without a break.
 #[derive(Default)]
@@ -57,22 +63,24 @@ impl Copies {
             (self.speeds.of_usual_copy()? * SPEED_UP_WHEN_ALONE, self.backlogs(view, None));
         let sum = |of: fn(&Backlog) -> f64| by_receiver.values().map(of).sum::<f64>();
         let seconds_left = sum(|it| it.bytes) / sum(|it| it.bytes_per_second).max(1.0);
-        // The slowest of many is mostly in a passing dip.
-        let hoped = |it: &Backlog| it.bytes / (0.75 * it.bytes_per_second + 0.25 * it.best_bytes_per_second);
-        self.speeds.note_latest_receiver(by_receiver.values().map(hoped).fold(0.0, f64::max));
+        self.speeds.seconds_left = seconds_left;
+        self.speeds.note_latest_receiver(by_receiver.values().map(Backlog::seconds).fold(0.0, f64::max));
         let behind = by_receiver.iter().filter(|(_, it)| it.seconds() > seconds_left * BEHIND);
         self.behind = behind.map(|(member, _)| *member).collect();
         let late_copies = self.late_copies(view, &by_receiver, seconds_left, lone_speed);
-        let late_receivers = by_receiver.iter().filter(|(_, it)| it.seconds() > seconds_left * GAIN_IF_BEGUN);
+        let late_receivers = by_receiver.iter().filter(|(_, it)| it.seconds() > seconds_left * LATE);
         let late = late_copies.iter().map(|(shard, order, _)| (order.to, Some(*shard)));
         self.lateness.update(view.now, late.chain(late_receivers.map(|(member, _)| (*member, None))));
 
         let is_overdue =
             |key, bytes_lost: f64| self.lateness.has_lasted(view.now, key, bytes_lost / lone_speed);
+        self.judge_lags(view.now, &mut by_receiver, seconds_left);
         for (&to, backlog) in &mut by_receiver {
-            backlog.is_far_behind = self.lateness.has_lasted(view.now, (to, None), FAR_BEHIND_SECONDS)
-                && backlog.seconds() > seconds_left + FAR_BEHIND_SECONDS;
-            backlog.copies.retain(|it| !it.has_begun || is_overdue((to, None), it.bytes - it.bytes_left));
+            for copy in backlog.copies.iter_mut().filter(|it| it.has_begun) {
+                if !is_overdue((to, None), copy.bytes - copy.bytes_left) {
+                    copy.refusal.get_or_insert("it hasn't been late for as long as its bytes are worth");
+                }
+            }
         }
         let mut usage = None;
         for (shard, order, seconds) in late_copies {
@@ -100,38 +108,43 @@ impl Copies {
         })
     }
 
+    fn judge_lags(&self, now: Time, backlogs: &mut BTreeMap<MemberId, Backlog>, seconds_left: f64) {
+        let mut speeds = Vec::from_iter(backlogs.values().map(|it| it.bytes_per_second));
+        speeds.sort_by(f64::total_cmp);
+        for (&to, backlog) in backlogs {
+            let is_far_behind = self.lateness.has_lasted(now, (to, None), 1.0)
+                && backlog.seconds() > seconds_left + FAR_BEHIND_SECONDS;
+            backlog.lag = match is_far_behind {
+                true if backlog.bytes_per_second < speeds[speeds.len() / 2] * SLOW => Lag::Slow,
+                true => Lag::FarBehind,
+                false if backlog.seconds() > seconds_left * LATE + 1.0 => Lag::Behind,
+                false => Lag::Slight,
+            };
+        }
+    }
+
     /// The backlogs of a small request's copies that have yet to begin. `None` if there are none.
     fn backlogs_of_a_small_request(&self, view: View) -> Option<BTreeMap<MemberId, Backlog>> {
         let mut backlogs = self.backlogs(view, Some(self.requests.small()?));
-        backlogs.values_mut().for_each(|backlog| backlog.copies.retain(|it| !it.has_begun));
+        for backlog in backlogs.values_mut() {
+            backlog.copies.retain(|it| !it.has_begun && it.refusal.is_none());
+            backlog.lag = Lag::Behind;
+        }
         backlogs.values().any(|backlog| !backlog.copies.is_empty()).then_some(backlogs)
     }
 
     /// The backlogs of the members that are up and have a known speed. They cover all requests, or those of one size.
     fn backlogs(&self, view: View, request: Option<usize>) -> BTreeMap<MemberId, Backlog> {
         let backlog = |&member: &MemberId| {
-            let bytes_per_second = self.speeds.of_receiver(member).filter(|_| view.roster.is_up(member))?;
-            let best_bytes_per_second = self.speeds.best_of_receiver(member);
-            Some((
-                member,
-                Backlog {
-                    bytes: 0.0,
-                    bytes_per_second,
-                    best_bytes_per_second,
-                    is_far_behind: false,
-                    copies: Vec::new(),
-                },
-            ))
+            let bytes_per_second = self.speeds.intake_of(member).filter(|_| view.roster.is_up(member))?;
+            Some((member, Backlog { bytes: 0.0, bytes_per_second, lag: Lag::Slight, copies: Vec::new() }))
         };
         let mut backlogs: BTreeMap<_, _> = view.roster.members.keys().filter_map(backlog).collect();
         let unfinished = view.unfinished.iter().map(|shard| view.situation(*shard));
         for situation in unfinished.filter(|it| request.is_none_or(|size| self.requests.of(*it) == size)) {
             let stays = |member: MemberId| situation.home.contains(&member) || situation.is_leaving(member);
-            let may_start_again = situation.is_fully_replicated()
-                && self
-                    .speeds
-                    .receivers_so_far(situation.record.id)
-                    .all(|member| situation.home.contains(&member));
+            let so_far = self.speeds.receivers_so_far(situation.record.id);
+            let false_starts = so_far.filter(|member| !situation.home.contains(member)).count();
             for to in situation.owed().filter(|to| !situation.record.former.contains(to)) {
                 let Some(backlog) = backlogs.get_mut(&to) else { continue };
                 let (order, bytes) =
@@ -139,21 +152,24 @@ impl Copies {
                 let bytes_left =
                     order.map_or(bytes, |order| self.transfers.bytes_left(situation, *order)) as f64;
                 backlog.bytes += bytes_left;
-                // A repair that has begun is left alone.
-                let is_free = !situation.known.in_flight
-                    && if order.is_some() { may_start_again } else { situation.is_serving() };
-                backlog.copies.extend((is_free && bytes_left > 0.0).then(|| Pending {
+                let refusal = match order {
+                    _ if situation.known.in_flight || !situation.is_serving() => {
+                        Some("the shard is changing")
+                    }
+                    Some(_) if !situation.is_fully_replicated() => Some("it is a repair that has begun"),
+                    Some(_) if false_starts >= MOST_FALSE_STARTS => Some("it has started again too often"),
+                    _ => None,
+                };
+                backlog.copies.extend((bytes_left > 0.0).then(|| Pending {
                     shard: situation.record.id,
                     bytes: bytes as f64,
                     bytes_left,
                     has_begun: order.is_some(),
+                    false_starts,
                     is_from_leaver: situation.full_replicas().all(stays),
+                    refusal,
                 }));
             }
-        }
-        // The last that was measured of one that has finished is the trickle of its last copy.
-        for idle in backlogs.values_mut().filter(|backlog| backlog.bytes == 0.0) {
-            idle.bytes_per_second = idle.best_bytes_per_second;
         }
         backlogs
     }
@@ -171,8 +187,7 @@ impl Copies {
             let situation = view.situation(shard);
             let (rate, backlog) = (self.speeds.of_copy(shard, order.to)?, backlogs.get(&order.to)?);
             let seconds = self.transfers.bytes_left(situation, order) as f64 / rate;
-            let pace = self.traffic.pace_of(order.to).unwrap_or(1.0);
-            let receivers_best = backlog.bytes_per_second.max(backlog.best_bytes_per_second * pace);
+            let receivers_best = backlog.bytes_per_second;
             let alone = situation.known.bytes as f64 / lone_speed;
             // If neither end has ever been quick, only another source can show which of them is slow.
             let is_unproven = !self.queue.by_target.contains_key(&order.to)

@@ -7,6 +7,8 @@ use ebb_protocol::copy::{InFlight, USUAL_STREAMS};
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{MemberId, ShardId, Time};
 
+use super::intake::Intake;
+
 /// A rate is an average over about this long, and is believed after half of it.
 const MEMORY: Duration = Duration::from_secs(4);
 /// A source is at its limit if its copies get less than this share of what their receivers' copies get on average.
@@ -57,6 +59,12 @@ struct Source {
     limit: Option<f64>,
 }
 
+impl Source {
+    fn holds_copies_back(&self) -> bool {
+        self.sent.rate().zip(self.due.rate()).is_some_and(|(sent, due)| sent < due * LIMITED_BELOW)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Speeds {
     /// What was measured under one `drainRate` says nothing about another.
@@ -65,7 +73,10 @@ pub(crate) struct Speeds {
     streams: BTreeMap<(ShardId, MemberId), Stream>,
     begun: BTreeMap<ShardId, BTreeSet<MemberId>>,
     receivers: BTreeMap<MemberId, Meter>,
+    intakes: BTreeMap<MemberId, Intake>,
     sources: BTreeMap<MemberId, Source>,
+    /// What the drain has left, if all receivers end together.
+    pub seconds_left: f64,
     /// The speed of the average stream.
     usual: Meter,
     /// The seconds that the latest receiver had left, in each of the last rounds.
@@ -121,7 +132,18 @@ impl Speeds {
             let ((total, due), (all, streams)) = (sent.entry(order.from).or_default(), received[&order.to]);
             (*total, *due) = (*total + bytes, *due + all / streams);
         }
+        let mut kept_busy: BTreeMap<MemberId, usize> = BTreeMap::new();
+        for (order, _) in moved {
+            let keeps_up = self.sources.get(&order.from).is_none_or(|it| !it.holds_copies_back());
+            *kept_busy.entry(order.to).or_default() += usize::from(keeps_up);
+        }
         for (member, (bytes, _)) in received {
+            self.intakes.entry(member).or_default().add(
+                bytes,
+                seconds,
+                kept_busy[&member],
+                self.seconds_left,
+            );
             self.receivers.entry(member).or_default().add(bytes, seconds);
         }
         for (member, (bytes, due)) in sent {
@@ -149,9 +171,9 @@ impl Speeds {
         self.receivers.get(&member)?.rate()
     }
 
-    /// A receiver whose last copy is slow has been quicker, unless it is to blame.
-    pub fn best_of_receiver(&self, member: MemberId) -> f64 {
-        self.receivers.get(&member).map_or(0.0, |meter| meter.best)
+    /// What the member could take now, if it had copies enough.
+    pub fn intake_of(&self, member: MemberId) -> Option<f64> {
+        self.of_receiver(member).and(self.intakes.get(&member)).map(Intake::bytes_per_second)
     }
 
     /// The best speed that the average stream has had, since the copies that are left at the end are the slow ones.

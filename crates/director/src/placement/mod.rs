@@ -31,7 +31,7 @@ use catalog::Catalog;
 pub(crate) use catalog::{Set, only_in, swapped};
 pub(crate) use cells::usual_sets;
 pub(crate) use input::{Goals, Item, Rebalance, Site, Slot, Tie};
-pub(crate) use reassign::Reassignment;
+pub(crate) use reassign::{Leeway, Reassignment};
 pub(crate) use scale::{busy_sites, is_idle};
 
 /// Shared out among the shards, on top of their sizes. So a cluster with little data is spread by its slots, whatever

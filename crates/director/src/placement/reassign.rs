@@ -1,4 +1,4 @@
-//! Moves planned shards between sets, as far as that needs no levelling afterwards.
+//! Moves planned shards between sets, as far as the sites stay even enough.
 
 use std::ops::RangeInclusive;
 
@@ -6,12 +6,22 @@ use super::catalog::{Set, only_in};
 use super::cells::Cells;
 use super::input::{Item, Site};
 use super::{Layout, primaries};
+use crate::copies::backlog::Refusal;
 
 /// A site's load afterwards, in percent. It is inside what `level` tolerates, so that nothing moves back.
 pub(super) const ALLOWED_PERCENT: RangeInclusive<i64> = 62..=113;
 /// The wider range that is allowed to relieve a site that would hold up the drain. `level` tolerates this until the
 /// members change again.
 const ALLOWED_IN_NEED_PERCENT: RangeInclusive<i64> = 52..=128;
+
+/// How uneven a move may leave the sites.
+#[derive(Clone, Copy)]
+pub(crate) enum Leeway {
+    Even,
+    Tolerable,
+    /// Tolerable, except that the giver may end with any load. It is filled once the leavers have gone.
+    NoFloor,
+}
 
 pub(crate) struct Reassignment<'a>(Layout<'a>, Cells);
 
@@ -48,16 +58,23 @@ impl<'a> Reassignment<'a> {
         !to.into_iter().all(|site| from.map(zone).contains(&zone(site)))
     }
 
-    /// Returns whether the item was moved.
-    pub fn try_move(&mut self, item: usize, to: Set, is_in_need: bool) -> bool {
-        let allowed = if is_in_need { ALLOWED_IN_NEED_PERCENT } else { ALLOWED_PERCENT };
+    pub fn try_move(&mut self, item: usize, to: Set, leeway: Leeway) -> Result<(), Refusal> {
+        let allowed = match leeway {
+            Leeway::Even => ALLOWED_PERCENT,
+            Leeway::Tolerable => ALLOWED_IN_NEED_PERCENT,
+            Leeway::NoFloor => 0..=*ALLOWED_IN_NEED_PERCENT.end(),
+        };
         let layout = &mut self.0;
         let (from, weight) = (layout.items[item].copyset(), layout.items[item].weight());
         let load = |site: usize, by| super::percent(layout.excess[site] + by, layout.quota[site]);
-        let stays_near_quotas = only_in(from, to).all(|site| load(site, -weight) >= *allowed.start())
-            && only_in(to, from).all(|site| load(site, weight) <= *allowed.end());
-        if !stays_near_quotas || !layout.try_put(item, to) {
-            return false;
+        if only_in(from, to).any(|site| load(site, -weight) < *allowed.start()) {
+            return Err("the receiver would end with too little");
+        }
+        if only_in(to, from).any(|site| load(site, weight) > *allowed.end()) {
+            return Err("another receiver would end with too much");
+        }
+        if !layout.try_put(item, to) {
+            return Err("another receiver has no room, or its zone has the shard");
         }
         let zones =
             Vec::from_iter(only_in(from, to).chain(only_in(to, from)).map(|it| layout.sites[it].zone));
@@ -69,7 +86,7 @@ impl<'a> Reassignment<'a> {
             only_in(to, from).for_each(|site| layout.remove(site, item));
             only_in(from, to).for_each(|site| layout.add(site, item));
         }
-        is_even
+        is_even.then_some(()).ok_or("a zone would be too uneven")
     }
 
     /// Swaps hot shards of these sites for cold ones, as far as the sites are busy whoever leads.

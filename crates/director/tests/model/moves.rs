@@ -4,6 +4,7 @@ use ebb_director::Settings;
 use ebb_protocol::admin::{AdminReply, AdminRequest, Change, MemberSpec, Policy};
 
 use crate::support::{Cluster, GIB, MIB, millis, seconds};
+use crate::whole_sets::assert_they_may_go;
 
 #[track_caller]
 fn assert_even(cluster: &mut Cluster) {
@@ -304,6 +305,43 @@ fn survivors_that_are_far_behind_pass_their_copies_on_at_the_price_of_balance() 
     let copied = cluster.totals.copied_bytes;
     cluster.run_for(seconds(100));
     assert!(cluster.totals.copied_bytes == copied && cluster.skew().0 < 1.3);
+}
+
+#[test]
+fn a_survivor_that_slows_midway_passes_on_the_copies_that_it_has_begun() {
+    let mut cluster = Cluster::new(&[6; 5], 512, 128 * MIB);
+    // These leave no replica set to spare.
+    let (leavers, slow) = (cluster.pick(&[1, 1, 1, 1, 1]), cluster.in_zone('a')[0]);
+    let least = cluster.bytes_on(&leavers);
+    cluster.exclude(&leavers);
+    cluster.run_until(|cluster| cluster.totals.copied_bytes > least / 10 * 7);
+    cluster.member(slow).slow_disk = Some(cluster.bandwidth / 50);
+    let took = cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0);
+    assert!(took < seconds(12), "{took:?}");
+    assert!(cluster.totals.copied_bytes < least * 102 / 100, "{:?} for {least}", cluster.totals);
+}
+
+#[test]
+fn a_slow_survivor_is_filled_only_after_the_leavers_have_gone() {
+    // Each survivor begins with a third of its share.
+    let mut cluster = Cluster::new(&[12; 5], 512, 256 * MIB);
+    let (leavers, slow) = (cluster.pick(&[8; 5]), cluster.in_zone('a')[0]);
+    let (least, share) = (cluster.bytes_on(&leavers), 3 * cluster.sizes.iter().sum::<u64>() / 20);
+    cluster.member(slow).slow_disk = Some(cluster.bandwidth / 20);
+    cluster.exclude(&leavers);
+    let took = cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0).as_secs_f64();
+    let ideal = least as f64 / (19 * cluster.bandwidth) as f64;
+    assert!(took < 1.3 * ideal, "{took} s against {ideal} s");
+
+    let copied = cluster.totals.copied_bytes;
+    cluster.member(slow).slow_disk = None;
+    cluster.run_for(seconds(100));
+    assert_eq!(cluster.totals.copied_bytes, copied, "the proof would wait for these");
+    assert_they_may_go(&mut cluster, &leavers);
+    cluster.run_for(seconds(40));
+    cluster.settle();
+    assert!(cluster.bytes_on(&[slow].into()) > share * 8 / 10);
+    assert!(cluster.totals.copied_bytes - copied < share, "{:?} after {copied}", cluster.totals);
 }
 
 #[test]

@@ -24,7 +24,7 @@ fn shrinking(percent: u64) -> (Cluster, BTreeSet<MemberId>, u64) {
 }
 
 #[track_caller]
-fn assert_they_may_go(cluster: &mut Cluster, leavers: &BTreeSet<MemberId>) {
+pub fn assert_they_may_go(cluster: &mut Cluster, leavers: &BTreeSet<MemberId>) {
     assert!(cluster.is_whole() && cluster.bytes_on(leavers) == 0);
     let (mut left, deadline) = (leavers.clone(), cluster.now + seconds(60));
     while !left.is_empty() {
