@@ -25,7 +25,7 @@ from processors import Processors, seconds_used
 
 CASE, SHARE = os.environ.get("CASE", "host"), float(os.environ.get("SHARE", 0.4))
 ADDRESSES, RATE, SECONDS, HOGS = (
-    int(os.environ.get(*it)) for it in [("ADDRESSES", 4), ("RATE", 1500), ("SECONDS", 25), ("HOGS", 24)]
+    int(os.environ.get(*it)) for it in [("ADDRESSES", 4), ("RATE", 1500), ("SECONDS", 25), ("HOGS", 8)]
 )
 BEFORE, WINDOW, POOL = 10, 5, 150
 SOURCES = [f"127.0.1.{n + 1}" for n in range(ADDRESSES)]
@@ -78,7 +78,7 @@ def flood(url):
 
 
 def cause_trouble(hosts):
-    first, others = hosts[0], sorted(set(lab.get("hosts")) - set(hosts))
+    first, others = hosts[0], sorted({it["host"] for it in lab.members().values()} - set(hosts))
     capped = {
         "gateway": [processors.of_host(first, "gateway")],
         "host": [processors.of_host(first)],
@@ -94,7 +94,7 @@ def cause_trouble(hosts):
     lab.say(f"{CASE} at {first}, with caps of {[round(it, 2) for it in cores]} cores")
     if CASE == "crowded":
         lab.children += [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(HOGS)]
-        pids = processors.of_host(first) + [it.pid for it in lab.children]
+        pids = processors.of_host(first) + [it.pid for it in lab.children[-HOGS:]]
         core = random.choice([*os.sched_getaffinity(0)])
         processors.cap("crowded", pids, None)
         for thread in itertools.chain(*(os.listdir(f"/proc/{pid}/task") for pid in pids)):
@@ -110,7 +110,12 @@ def cause_trouble(hosts):
 with Lab() as lab:
     processors = Processors(lab)
     with multiprocessing.get_context("fork").Pool(ADDRESSES + 1) as pool:
-        lab.ebb("up", "--hosts", "a=2,b=2,c=2,d=2,e=2")
+        lab.ebb("up", "--hosts", "none")
+        for number, (zone, place) in enumerate(itertools.product("abcde", (1, 2))):
+            lab.agent(f"machine{number}", f"{zone}-{place}", zone, f"127.0.2.{number + 1}")
+        assert lab.until(
+            lambda: sum(it["ready"] for it in lab.get("hosts").values() if it["zone"] in [*"abcde"]) == 10, 30
+        )
         lab.create(members=10)
         lab.url = lab.json("endpoint", "db")["url"]
         time.sleep(3)

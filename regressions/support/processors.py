@@ -32,8 +32,9 @@ class Processors:
     def of_host(self, host: str, role: str = "") -> list[int]:
         """`role` is "gateway" or "member", or else both."""
         lines = subprocess.run(["ps", "-ww", "-eo", "pid,args"], capture_output=True, text=True).stdout.splitlines()
-        folder, roles = f"{self.lab.home}/hosts/{host}/", [role] if role else ["gateway", "member"]
-        return [int(it.split()[0]) for it in lines if folder in it and any(f"internal {one}" in it for one in roles)]
+        own = [it for it in lines if str(self.lab.root) in it and f"/hosts/{host}/" in it]
+        roles = [role] if role else ["gateway", "member"]
+        return [int(it.split()[0]) for it in own if any(f"internal {one}" in it for one in roles)]
 
     def cap(self, name: str, pids: list[int], cores: float | None) -> None:
         """These processes share so many cores, or any number."""

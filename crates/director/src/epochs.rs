@@ -345,6 +345,7 @@ impl Situation<'_> {
                     self.replicas().iter().any(|it| self.health.is_bad_link(member, it.member)),
                     // Taking the lead stalls writes for several of its round trips.
                     !leads_now && self.health.delay(member) >= OVERDUE,
+                    self.starvation.is_relieved(member),
                 ),
                 (self.home.first() != Some(&member), !leads_now, proposed != Some(member), presence.leads),
             )

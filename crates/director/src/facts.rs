@@ -11,6 +11,7 @@ use crate::health::Health;
 use crate::knowledge::{Harm, Knowledge};
 use crate::roster::Roster;
 use crate::situation::Situation;
+use crate::starvation::Starvation;
 use crate::{ClusterMap, Settings};
 
 /// What the leader knows in its term. None of it is committed: members tell the next leader again. Only the `Director`
@@ -22,6 +23,7 @@ pub(crate) struct Facts {
     pub quorum_changing: bool,
     pub roster: Roster,
     pub health: Health,
+    pub starvation: Starvation,
     pub demand: Demand,
     pub gateways: GatewayLoads,
     pub shards: Vec<Knowledge>,
@@ -39,6 +41,7 @@ pub(crate) struct View<'a> {
     pub quorum_changing: bool,
     pub roster: &'a Roster,
     pub health: &'a Health,
+    pub starvation: &'a Starvation,
     pub demand: &'a Demand,
     pub gateways: &'a GatewayLoads,
     pub shards: &'a [Knowledge],
@@ -54,6 +57,7 @@ impl Facts {
             quorum_changing: false,
             roster: Roster::new(now, map),
             health: Health::default(),
+            starvation: Starvation::default(),
             demand: Demand::new(now),
             gateways: GatewayLoads::default(),
             shards: map.shards.iter().map(|_| Knowledge::default()).collect(),
@@ -63,7 +67,7 @@ impl Facts {
 
     pub fn view<'a>(&'a self, map: &'a ClusterMap) -> View<'a> {
         let &Self { now, leader, quorum_changing, .. } = self;
-        let Self { settings, roster, health, demand, gateways, shards, unfinished, .. } = self;
+        let Self { settings, roster, health, starvation, demand, gateways, shards, unfinished, .. } = self;
         View {
             now,
             map,
@@ -72,6 +76,7 @@ impl Facts {
             quorum_changing,
             roster,
             health,
+            starvation,
             demand,
             gateways,
             shards,
@@ -138,7 +143,7 @@ impl<'a> View<'a> {
     }
 
     pub fn situation(self, shard: ShardId) -> Situation<'a> {
-        let (Self { now, map, roster, health, .. }, known) = (self, self.known(shard));
+        let (Self { now, map, roster, health, starvation, .. }, known) = (self, self.known(shard));
         let shard = map.shard(shard);
         let decision = shard.record.proposed.as_ref().and_then(Proposal::decision);
         let features = &self.settings.features;
@@ -151,6 +156,7 @@ impl<'a> View<'a> {
             known,
             roster,
             health,
+            starvation,
             features,
         }
     }

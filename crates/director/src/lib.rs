@@ -45,6 +45,7 @@ mod roster;
 mod situation;
 mod soundness;
 mod sparing;
+mod starvation;
 mod wording;
 
 use std::time::Duration;

@@ -12,6 +12,7 @@ use crate::ClusterMap;
 use crate::health::Health;
 use crate::knowledge::{Fault, Harm, Knowledge};
 use crate::roster::{Presence, Roster};
+use crate::starvation::Starvation;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Situation<'a> {
@@ -24,6 +25,7 @@ pub(crate) struct Situation<'a> {
     pub known: &'a Knowledge,
     pub roster: &'a Roster,
     pub health: &'a Health,
+    pub starvation: &'a Starvation,
     pub features: &'a Features,
 }
 

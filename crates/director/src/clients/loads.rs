@@ -1,13 +1,13 @@
 //! What the hosts' gateways have said of their clients, and how those hosts cope.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ebb_protocol::clients::{REPEAT_USAGE_EVERY, Usage};
-use ebb_protocol::waits::Load;
 use ebb_protocol::{MemberId, Time};
 
 use super::coping::Coping;
 use crate::roster::Roster;
+use crate::starvation::Starvation;
 
 /// A gateway outlives its host's pods, so its last word stands for a while.
 const MISSED_REPEATS: u32 = 3;
@@ -22,14 +22,10 @@ pub(crate) struct GatewayLoads {
 }
 
 impl GatewayLoads {
-    pub fn note_usage(&mut self, host: usize, usage: Usage, now: Time) {
+    pub fn note_usage(&mut self, host: usize, usage: Usage, members: &Starvation, now: Time) {
         let others = self.usage.iter().filter(|(at, _)| **at != host).map(|(_, (usage, _))| usage);
-        self.coping.note_usage(host, &usage, others, now);
+        self.coping.note_usage(host, &usage, others, members, now);
         self.usage.insert(host, (usage, now));
-    }
-
-    pub fn note_load(&mut self, member: MemberId, load: Load) {
-        self.coping.note_load(member, load);
     }
 
     pub fn note_presence(&mut self, member: MemberId, is_present: bool) {
@@ -39,7 +35,7 @@ impl GatewayLoads {
     pub fn forget_old(&mut self, roster: &Roster, now: Time) {
         self.usage.retain(|_, (_, at)| now < *at + REPEAT_USAGE_EVERY * MISSED_REPEATS);
         self.presence.retain(|member, _| roster.get(*member).is_some());
-        self.coping.forget_old(roster, |host| self.usage.contains_key(&host), now);
+        self.coping.forget_old(|host| self.usage.contains_key(&host), now);
     }
 
     /// Whether the host's gateway [can't keep up](super::coping) for lack of processors.
@@ -47,8 +43,8 @@ impl GatewayLoads {
         self.coping.is_behind(host)
     }
 
-    pub fn slow_hosts(&self, roster: &Roster) -> BTreeSet<usize> {
-        self.coping.slow_hosts(roster).collect()
+    pub fn was_lately_behind(&self, host: usize) -> bool {
+        self.coping.was_lately_behind(host)
     }
 
     pub fn all(&self) -> impl Iterator<Item = (usize, &Usage)> {

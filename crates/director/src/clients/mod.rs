@@ -1,7 +1,7 @@
 //! Keeps the [table of clients](ebb_protocol::clients), which places each address at a gateway by load.
 //!
 //! A gateway's host pays for all its clients' packets. So a new address gets the least loaded gateway among the hosts
-//! that the usual shrink keeps and that aren't [slow](coping), while its first connection waits. After that it changes its gateway only in two ways:
+//! that the usual shrink keeps and that aren't short of processors, while its first connection waits. After that it changes its gateway only in two ways:
 //!
 //! - Its gateway is away or gone, and its standby takes over. Gateways do that by themselves.
 //! - It is handed on, in two steps. The first names its next gateway and its former one. The second follows once those

@@ -195,12 +195,14 @@ fn gateways(view: View) -> Vec<Gateway> {
     let stayers = stayers(view);
     let coordinators =
         Vec::from_iter(view.map.voters.iter().filter_map(|it| Some(view.roster.get(*it)?.host)));
-    let (is_fit, slow) =
-        (|id: &MemberId| view.gateways.is_fit(view.roster, *id), view.gateways.slow_hosts(view.roster));
+    let is_fit = |id: &MemberId| view.gateways.is_fit(view.roster, *id);
+    // An idle gateway shows nothing of its host.
+    let starved =
+        BTreeSet::from_iter(view.starvation.starved().filter_map(|it| Some(view.roster.get(it)?.host)));
     let gateway = |member| {
         let presence = &view.roster.members[&member];
         let (stays, coordinates) = (stayers.contains(&member), coordinators.contains(&presence.host));
-        let is_slow = slow.contains(&presence.host);
+        let is_slow = starved.contains(&presence.host) || view.gateways.was_lately_behind(presence.host);
         Gateway { member, host: presence.host, zone: presence.zone, stays, coordinates, is_slow }
     };
     let mut gateways = Vec::from_iter(view.map.active_members().filter(is_fit).map(gateway));

@@ -14,7 +14,7 @@ impl Director {
             ClientNews::Unplaced(addresses) => self.clients.note_unplaced(addresses, now),
             ClientNews::Usage(usage) => {
                 let host = self.facts.roster.members[&member].host;
-                self.facts.gateways.note_usage(host, usage, now);
+                self.facts.gateways.note_usage(host, usage, &self.facts.starvation, now);
                 self.clients.note_usage(host, &self.facts.gateways, now)
             }
             ClientNews::Rebalance => self.clients.note_rebalance(now),

@@ -9,6 +9,7 @@ use ebb_protocol::{MemberId, ShardId, Time, lineage};
 
 use super::Director;
 use crate::command::{Start, Step};
+use crate::facts::Facts;
 use crate::health::Health;
 use crate::knowledge::Holder;
 use crate::roster::{Liveness, Roster, Session};
@@ -327,7 +328,7 @@ impl Director {
 
     fn on_heartbeat(&mut self, map: &ClusterMap, member: MemberId, heartbeat: Heartbeat) {
         self.hearing.heard.insert(member);
-        self.facts.gateways.note_load(member, heartbeat.waits.load);
+        self.facts.starvation.note_load(member, heartbeat.waits.load);
         self.facts.health.note_heartbeat(self.facts.now, &self.facts.roster, member, heartbeat.waits);
         let Some(presence) = self.facts.roster.get_mut(member) else { return };
         presence.clock_jump = heartbeat.clock_jump;
@@ -381,7 +382,8 @@ impl Director {
     }
 
     pub(super) fn review_health(&mut self, map: &ClusterMap) {
-        for member in self.facts.health.review(self.facts.now, &self.facts.roster) {
+        let Facts { now, roster, health, starvation, .. } = &mut self.facts;
+        for member in [health.review(*now, roster), starvation.review(*now, roster)].concat() {
             self.dirty.extend(self.facts.roster.get(member).iter().flat_map(|member| &member.shards));
         }
         for (member, presence) in &mut self.facts.roster.members {

@@ -1,6 +1,7 @@
 //! Client addresses are placed by load, and move only when that is worth it.
 
 mod slow_hosts;
+mod starved_members;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};

@@ -24,6 +24,7 @@ const WINDOW: Duration = Duration::from_secs(2);
 /// One loop's sums since its start. A *spell* is a time in which the loop could have taken nothing in.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Totals {
+    /// When the loop last came back from its sockets.
     at: Time,
     on_a_processor: Duration,
     spells: Duration,
@@ -35,8 +36,6 @@ pub struct Totals {
 #[derive(Default)]
 pub struct Meter {
     totals: Totals,
-    /// When the loop last came back from its sockets, and by how much that was late.
-    woke: (Time, Duration),
     wakes_by: Option<Time>,
     /// The start of the present window, and its replies.
     window: (Time, u64),
@@ -53,9 +52,7 @@ impl Meter {
         pause: Duration,
         timeout: Option<Duration>,
     ) -> Option<Duration> {
-        let spell = now.saturating_sub(self.woke.0 + pause) + self.woke.1;
-        self.totals.spells += spell;
-        self.totals.square_seconds += spell.as_secs_f64().powi(2);
+        self.totals.add(now.saturating_sub(self.totals.at + pause));
         if now >= self.window.0 + WINDOW {
             self.window = (now, 0);
         }
@@ -71,17 +68,23 @@ impl Meter {
     }
 
     pub fn begin_turn(&mut self, now: Time) {
-        self.woke = (now, self.wakes_by.map_or(Duration::ZERO, |due| now.saturating_sub(due)));
+        self.totals.at = now;
+        self.totals.add(self.wakes_by.map_or(Duration::ZERO, |due| now.saturating_sub(due)));
     }
 
     /// Due on the loop's own thread. The present turn is left for the next reading.
     pub fn read(&self) -> Totals {
         let on_a_processor = clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
-        Totals { at: self.woke.0.saturating_sub(self.woke.1), on_a_processor, ..self.totals }
+        Totals { on_a_processor, ..self.totals }
     }
 }
 
 impl Totals {
+    fn add(&mut self, spell: Duration) {
+        self.spells += spell;
+        self.square_seconds += spell.as_secs_f64().powi(2);
+    }
+
     /// `None` unless the loop was busy.
     fn since(&self, earlier: &Self) -> Option<Strain> {
         let span = self.at.saturating_sub(earlier.at).as_secs_f64();
@@ -135,7 +138,7 @@ mod tests {
     fn it_counts_time_without_a_processor_in_a_turn_and_before_one() {
         assert_eq!(
             [[0, 20, 30], [40, 10, 0]].map(|turn| measure(turn, 5000)),
-            [Some((25, 60)), Some((20, 70))]
+            [Some((25, 60)), Some((13, 70))]
         );
     }
 
