@@ -12,6 +12,8 @@ The counts are printed even if the run ends early.
 SEED, ROUNDS, COPIES (of each client), CLIENTS, WAYS, CAUSES and STATES may be set, and more than 5 rounds need a longer TIMEOUT.
 The cause `overload` is run only if CAUSES names it, and no other: a busier address at their gateway has the table move the clients.
 A round in which it doesn't, as when the two loads differ too much, fails the run.
+The cause `starvation` is run alone too, and for one round: their gateway keeps SHARE of the processor time that it used, while another
+address is served well elsewhere. It needs the first version's `cpu` cgroup.
 LINK, such as "delay 1ms rate 100mbit", slows every link. RATE, such as "30mbit", does so in a kernel without netem.
 With TLS=1 the clients use rediss://.
 With LOCAL=1 each library with its defaults also runs as KIND/local, through an `ebb gateway` that upgrades itself in each round.
@@ -23,6 +25,7 @@ import itertools
 
 from addresses import flood, gateway_of
 from harness import *
+from processors import Processors, seconds_used
 from stock_clients import PROGRAMS, VARIANTS
 
 KINDS = PROGRAMS | VARIANTS
@@ -131,11 +134,12 @@ def judge():
 with Lab() as lab, contextlib.ExitStack() as ending:
     signal.alarm(150 + 60 * ROUNDS)
     choices, rest = random.Random(SEED), lab.root / "rest"
+    processors = Processors(lab) if "starvation" in CAUSES else None
     lab.ebb("up", "--hosts", "a=2,b=2,c=2,d=2")
     lab.create(members=4, coordinators=3)
     lab.url = lab.json("endpoint", "db")["url"]
     Client(lab.url).insist([("SET", f"scanned:{n}", n) for n in range(SCANNED)], time.monotonic() + 20)
-    spares = [f"127.0.1.{n}" for n in range(1, 20) if "overload" in CAUSES]
+    spares = [f"127.0.1.{n}" for n in range(1, 20) if {"overload", "starvation"} & {*CAUSES}]
     homes = {gateway_of(source, lab.url): source for source in spares}
     if "LINK" in os.environ:
         subprocess.run(
@@ -180,6 +184,24 @@ with Lab() as lab, contextlib.ExitStack() as ending:
                     time.sleep(4)
             continue
         host = busiest_host()
+        if cause == "starvation":
+            processors.cap("clients", [it.pid for it in lab.children], 3)
+            gateway, rows = gateway_of("127.0.0.1", lab.url), lab.json("clients", "db", "--by-address")
+            host = dict(zip(rows[0]["servedAt"], rows[0]["hosts"]))[rows[0]["belongsAt"]]
+            other, pids = min(homes.keys() - {gateway}), processors.of_host(host, "gateway")
+            with flood(homes[other], other, lab.url, rows[0]["requestsPerSecond"]):
+                before = seconds_used(pids)
+                time.sleep(6)
+                with moving(cause, "busy"):
+                    processors.cap(
+                        "gateway", pids, float(os.environ.get("SHARE", 0.4)) * (seconds_used(pids) - before) / 6
+                    )
+                    lab.expect(lab.until(lambda was=gateway: gateway_of("127.0.0.1", lab.url) != was, 20), "they move")
+                    time.sleep(8)
+            rows = [it for it in lab.json("clients", "db", "--by-address") if it["address"] == "127.0.0.1"]
+            lab.say(f"they are now served so: {rows}")
+            processors.cap("gateway", [], None)
+            break
         leave, back = (
             (["retire", host], ["retire", host, "--undo"])
             if cause == "retirement"

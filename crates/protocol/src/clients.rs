@@ -4,6 +4,7 @@
 //! coordinators therefore commit the table, and every gateway follows it. An address that it lacks goes by [`rank`].
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
@@ -168,6 +169,16 @@ pub struct Strain {
     pub lag_millis: u8,
     /// The share of the time in which the loop had work, and no processor.
     pub starved_percent: u8,
+}
+
+impl fmt::Display for Strain {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { lag_millis, starved_percent } = self;
+        write!(
+            f,
+            "requests wait {lag_millis} ms for its event loop, which lacks a processor {starved_percent}% of the time"
+        )
+    }
 }
 
 /// Format 3 has no field for a strain. So it goes last among the clients, as an idle group that no address is in, which

@@ -303,7 +303,8 @@ impl ClientPlacement {
     fn note_moves(&mut self, view: View, moves: Moves, why: &str, changes: &mut Changes) {
         for (clients, place) in moves {
             let strain = place.former.and_then(|it| view.gateways.of(view.roster.get(it)?.host)?.strain);
-            tracing::info!(?clients, ?place, ?strain, "handing clients on, since {why}");
+            let strain = strain.map(|it| format!(" ({it})")).unwrap_or_default();
+            tracing::info!(?clients, ?place, "handing clients on, since {why}{strain}");
             self.is_moving = true;
             self.moved_at.insert(clients, view.now);
             changes.insert(clients, Some(place));

@@ -20,6 +20,8 @@ const ROUNDING: Duration = Duration::from_millis(1);
 /// A loop is busy for a `WINDOW` after it has given this many replies within one. A quieter one isn't woken just to be timed.
 const BUSY_REPLIES: u64 = 100;
 const WINDOW: Duration = Duration::from_secs(2);
+/// A lag of so many milliseconds is logged, once in this many readings at most.
+const LOGGED: (u8, u32) = (5, 10);
 
 /// One loop's sums since its start. A *spell* is a time in which the loop could have taken nothing in.
 #[derive(Clone, Copy, Debug, Default)]
@@ -99,13 +101,22 @@ impl Totals {
 
 /// The last totals of the loops that one cluster uses.
 #[derive(Default)]
-pub struct Readings(BTreeMap<LoopId, Totals>);
+pub struct Readings {
+    latest: BTreeMap<LoopId, Totals>,
+    until_next_log: u32,
+}
 
 impl Readings {
     /// Returns the strain of the worst loop since the last call.
     pub fn advance(&mut self, latest: BTreeMap<LoopId, Totals>) -> Option<Strain> {
-        let earlier = std::mem::replace(&mut self.0, latest);
-        self.0.iter().filter_map(|(id, totals)| totals.since(earlier.get(id)?)).max()
+        let earlier = std::mem::replace(&mut self.latest, latest);
+        let strain = self.latest.iter().filter_map(|(id, totals)| totals.since(earlier.get(id)?)).max();
+        self.until_next_log = self.until_next_log.saturating_sub(1);
+        if let Some(strain) = strain.filter(|it| it.lag_millis >= LOGGED.0 && self.until_next_log == 0) {
+            self.until_next_log = LOGGED.1;
+            tracing::info!("the gateway lags: {strain}");
+        }
+        strain
     }
 }
 
