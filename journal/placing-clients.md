@@ -1,6 +1,7 @@
 # Placing clients by load
 
 This replaces the choice of a gateway in [one-gateway-a-client.md](one-gateway-a-client.md). Its hash is now the fallback.
+Clients now also leave [hosts that can't keep up](hosts-that-cannot-keep-up.md).
 
 ## The problem
 

@@ -109,7 +109,9 @@ def cause_trouble(hosts):
 
 with Lab() as lab:
     processors = Processors(lab)
-    with multiprocessing.get_context("fork").Pool(ADDRESSES + 1) as pool:
+    with multiprocessing.get_context("fork").Pool(
+        ADDRESSES + 1, signal.signal, (signal.SIGTERM, signal.SIG_DFL)
+    ) as pool:
         lab.ebb("up", "--hosts", "none")
         for number, (zone, place) in enumerate(itertools.product("abcde", (1, 2))):
             lab.agent(f"machine{number}", f"{zone}-{place}", zone, f"127.0.2.{number + 1}")
