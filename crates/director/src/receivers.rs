@@ -2,7 +2,7 @@
 //! `copies::reassign` has the rules, and finds the late copies.
 //!
 //! A shard goes to a replica set that is in use if any will do. A new set is opened for a receiver that is behind while
-//! the cluster has fewer than is usual for its members, leavers included, and at any time for a repair or a slow
+//! the cluster has well fewer than is usual for its members, leavers included, and at any time for a repair or a slow
 //! receiver. A small request may also open sets among members that share shards already, or it would wait for the one or
 //! two members that take its leaver's place.
 
@@ -19,6 +19,9 @@ use crate::proposer::Proposer;
 
 /// How many times as long a copy must take where it is, to be moved before it has begun.
 const GAIN_IF_WAITING: f64 = 1.1;
+
+/// This part of the usual number of sets is kept for receivers that turn slow later.
+const RESERVED_SETS: f64 = 0.15;
 
 /// Only so many of the latest receivers are looked at in one round.
 const EXTREMES: usize = 32;
@@ -155,7 +158,8 @@ impl Round<'_> {
 
     fn may_open_a_set(&self, site: usize, shard: ShardId) -> bool {
         let (lag, situation) = (self.backlogs[&site].lag, self.view.situation(shard));
-        lag >= Lag::Behind && self.layout.sets_in_use() < self.most_sets
+        lag >= Lag::Behind
+            && (self.layout.sets_in_use() as f64) < self.most_sets as f64 * (1.0 - RESERVED_SETS)
             || lag == Lag::Slow
             || situation.live_copies() < COPIES && situation.owed().count() == 1
     }

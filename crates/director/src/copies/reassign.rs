@@ -34,6 +34,10 @@ const LATE: f64 = 1.3;
 const FAR_BEHIND_SECONDS: f64 = 2.0;
 /// A receiver with under this part of the median one's speed is at fault, and no longer just a slower machine.
 const SLOW: f64 = 0.5;
+/// A slow receiver has also been late for this many seconds, and needs this many times as long as all do together.
+/// Otherwise pauses and passing dips would open replica sets.
+const SLOW_SECONDS: f64 = 2.0;
+const SLOW_LATENESS: f64 = 1.5;
 /// Each of a shard's copies may meet a slow receiver.
 const MOST_FALSE_STARTS: usize = COPIES;
 
@@ -114,8 +118,11 @@ impl Copies {
         for (&to, backlog) in backlogs {
             let is_far_behind = self.lateness.has_lasted(now, (to, None), 1.0)
                 && backlog.seconds() > seconds_left + FAR_BEHIND_SECONDS;
+            let is_slow = backlog.bytes_per_second < speeds[speeds.len() / 2] * SLOW
+                && self.lateness.has_lasted(now, (to, None), SLOW_SECONDS)
+                && backlog.seconds() > seconds_left * SLOW_LATENESS + FAR_BEHIND_SECONDS;
             backlog.lag = match is_far_behind {
-                true if backlog.bytes_per_second < speeds[speeds.len() / 2] * SLOW => Lag::Slow,
+                true if is_slow => Lag::Slow,
                 true => Lag::FarBehind,
                 false if backlog.seconds() > seconds_left * LATE + 1.0 => Lag::Behind,
                 false => Lag::Slight,

@@ -15,7 +15,7 @@ pub(super) const ALLOWED_PERCENT: RangeInclusive<i64> = 62..=113;
 const ALLOWED_IN_NEED_PERCENT: RangeInclusive<i64> = 52..=128;
 
 /// How uneven a move may leave the sites.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Leeway {
     Even,
     Tolerable,
@@ -75,6 +75,10 @@ impl<'a> Reassignment<'a> {
         }
         if !layout.try_put(item, to) {
             return Err("another receiver has no room, or its zone has the shard");
+        }
+        // What the giver lacks would count against the others in its zone.
+        if leeway == Leeway::NoFloor {
+            return Ok(());
         }
         let zones =
             Vec::from_iter(only_in(from, to).chain(only_in(to, from)).map(|it| layout.sites[it].zone));

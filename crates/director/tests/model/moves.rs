@@ -323,14 +323,14 @@ fn a_survivor_that_slows_midway_passes_on_the_copies_that_it_has_begun() {
 
 #[test]
 fn a_slow_survivor_is_filled_only_after_the_leavers_have_gone() {
-    // Each survivor begins with a third of its share.
-    let mut cluster = Cluster::new(&[12; 5], 512, 256 * MIB);
-    let (leavers, slow) = (cluster.pick(&[8; 5]), cluster.in_zone('a')[0]);
-    let (least, share) = (cluster.bytes_on(&leavers), 3 * cluster.sizes.iter().sum::<u64>() / 20);
+    // Each survivor begins with a third of its share, and has one other in its zone.
+    let mut cluster = Cluster::new(&[6; 5], 256, 256 * MIB);
+    let (leavers, slow) = (cluster.pick(&[4; 5]), cluster.in_zone('a')[0]);
+    let (least, share) = (cluster.bytes_on(&leavers), 3 * cluster.sizes.iter().sum::<u64>() / 10);
     cluster.member(slow).slow_disk = Some(cluster.bandwidth / 20);
     cluster.exclude(&leavers);
     let took = cluster.run_until(|cluster| cluster.bytes_on(&leavers) == 0).as_secs_f64();
-    let ideal = least as f64 / (19 * cluster.bandwidth) as f64;
+    let ideal = least as f64 / (9 * cluster.bandwidth) as f64;
     assert!(took < 1.3 * ideal, "{took} s against {ideal} s");
 
     let copied = cluster.totals.copied_bytes;
