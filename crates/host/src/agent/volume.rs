@@ -200,7 +200,7 @@ pub(super) async fn delete(
     let (uid, folder) = (volume.metadata.uid, agent.dir.volumes().join(volume.folder_name()));
     let mut deletion = Deletion::default();
     loop {
-        let (step, folder) = (deletion.step(), folder.clone());
+        let (step, folder, host) = (deletion.step(), folder.clone(), agent.dir.clone());
         let succeeded = match step {
             Step::Ask { is_reversible } => {
                 let question =
@@ -208,10 +208,10 @@ pub(super) async fn delete(
                 matches!(agent.client.request(question).await, Ok(Reply::MayDelete(true)))
             }
             Step::MoveAside => {
-                let host = agent.dir.clone();
-                attempt(move || host.check_mount().and_then(|()| rename(&folder, &aside(&folder)))).await
+                attempt(move || host.check_mount().and_then(|()| displace(&host, &folder, &aside(&folder))))
+                    .await
             }
-            Step::MoveBack => attempt(move || rename(&aside(&folder), &folder)).await,
+            Step::MoveBack => attempt(move || displace(&host, &aside(&folder), &folder)).await,
             Step::Wait(pause) => match timeout(pause, wanted.changed()).await {
                 Ok(_) => return,
                 Err(_elapsed) => true,
@@ -246,6 +246,14 @@ fn rename(from: &Path, to: &Path) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         outcome => outcome.with_context(|| format!("cannot move {}", from.display())),
     }
+}
+
+/// Renames a folder. Another that has taken the new name, such as a backup that was restored meanwhile, is kept.
+fn displace(host: &HostDir, from: &Path, to: &Path) -> Result<()> {
+    if from.exists() && children(to).next().is_some() {
+        keep(host, to, &to.file_name().context("a volume has a name")?.to_string_lossy())?;
+    }
+    rename(from, to)
 }
 
 /// Moves what may be the last copy of something out of the way of a deletion.
@@ -311,4 +319,19 @@ fn discard(agent: &Agent, volume: &Volume, recoveries: u32, name_is_free: bool) 
         files::remove_dir(&pod.0)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_folder_that_turns_up_while_the_volume_is_aside_is_kept_and_stops_no_move() {
+    let root = tempfile::tempdir().unwrap();
+    let host = HostDir(root.path().into());
+    let folder = host.volumes().join("db-1.0");
+    for (folder, file) in [(&aside(&folder), "own"), (&folder, "restored")] {
+        fs::create_dir_all(folder).unwrap();
+        File::create(folder.join(file)).unwrap();
+    }
+    // A step may be repeated.
+    (0..2).for_each(|_| displace(&host, &aside(&folder), &folder).unwrap());
+    assert!(folder.join("own").exists() && !aside(&folder).exists());
+    assert!(host.set_aside().join("db-1.0/restored").exists());
 }
