@@ -116,12 +116,24 @@ pub const LEAST_PACE: f64 = 0.375;
 /// What every member needs to know to set its own pace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PaceOrder {
-    /// The spec's cap on what each member receives, and on what it sends.
+    /// The cap on what the member receives, and on what it sends. It is the spec's, or else the leader's throttle.
     pub bytes_per_second: Option<u64>,
     /// While `ebb pause` holds the cluster, copies that only move a replica stand still.
     pub is_paused: bool,
     /// While anything in the cluster is being copied, the tail of its latency from before that. Zero with no clients.
     pub calm: Option<Duration>,
+}
+
+/// Format 3 has no field that tells the two kinds of cap apart. So a throttle is an odd number, and the spec's is even.
+impl PaceOrder {
+    pub fn cap(spec: Option<u64>, throttle: Option<u64>) -> Option<u64> {
+        spec.map(|rate| (rate & !1).max(2)).or(throttle.map(|rate| rate | 1))
+    }
+
+    /// A person who sets a cap has chosen the pace. A throttle only adds to the member's own limits.
+    pub fn has_fixed_rate(&self) -> bool {
+        self.bytes_per_second.is_some_and(|rate| rate.is_multiple_of(2))
+    }
 }
 
 /// What copies, comparisons and reading back have had of a member's disk since its last heartbeat.

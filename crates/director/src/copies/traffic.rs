@@ -72,8 +72,7 @@ impl Traffic {
         now < self.clients_until
     }
 
-    /// The pace that the member last reported, from 0 to 1. A throttled member takes its cap for the spec's, and
-    /// reports a full pace.
+    /// The pace that the member last reported, from 0 to 1. A throttled member has the least.
     pub fn pace_of(&self, member: MemberId) -> Option<f64> {
         let reported = self.paces.get(&member).map(|percent| f64::from(*percent) / 100.0);
         self.throttle.cap(member).map(|_| LEAST_PACE).or(reported)
@@ -85,7 +84,8 @@ impl Traffic {
         has_restarted: bool,
         policy: &Policy,
     ) -> Option<PaceOrder> {
-        let order = PaceOrder { bytes_per_second: policy.drain_rate, is_paused: policy.paused, calm: None };
+        let bytes_per_second = PaceOrder::cap(policy.drain_rate, None);
+        let order = PaceOrder { bytes_per_second, is_paused: policy.paused, calm: None };
         let is_limit = order != PaceOrder::default();
         self.told.remove(&member);
         self.told.extend((has_restarted || is_limit).then_some((member, order)));
@@ -124,7 +124,7 @@ impl Traffic {
         self.told.retain(|member, _| view.roster.get(*member).is_some());
         self.paces.retain(|member, _| view.roster.get(*member).is_some());
         for (member, presence) in &view.roster.members {
-            let bytes_per_second = cap.or(self.throttle.cap(*member));
+            let bytes_per_second = PaceOrder::cap(cap, self.throttle.cap(*member));
             let order = PaceOrder { bytes_per_second, is_paused: view.map.policy.paused, calm };
             if let Some(session) = presence.live_session()
                 && self.told.insert(*member, order) != Some(order)

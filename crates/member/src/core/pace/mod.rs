@@ -128,7 +128,7 @@ impl Pace {
         self.order = order;
     }
 
-    /// The spec's cap on the bytes that this member receives each second, and on those that it sends.
+    /// The leader's cap on the bytes that this member receives each second, and on those that it sends.
     pub fn bytes_per_second(&self) -> Option<u64> {
         self.order.bytes_per_second
     }
@@ -138,9 +138,8 @@ impl Pace {
         self.order.calm.is_some()
     }
 
-    /// A person who sets a cap has chosen the pace.
     pub(super) fn share(&self) -> f64 {
-        if self.order.bytes_per_second.is_some() { 1.0 } else { self.share }
+        if self.order.has_fixed_rate() { 1.0 } else { self.share }
     }
 
     pub(super) fn percent(&self) -> u8 {
@@ -202,7 +201,7 @@ impl Pace {
         }
         let share = self.share_in_force();
         let [reads, writes] = [&self.hardware.reads, &self.hardware.writes]
-            .map(|it| self.order.bytes_per_second.is_none().then(|| it.bytes_per_second(share)));
+            .map(|it| (!self.order.has_fixed_rate()).then(|| it.bytes_per_second(share)));
         // A request crosses several links.
         let queue = LONGEST_QUEUE.min((tolerated(self.calm()) - self.calm()) / 3);
         let window = Window { bytes_per_second: self.rate_of_the_window(), queue };

@@ -195,6 +195,16 @@ fn a_fixed_rate_is_not_reduced() {
     assert!(machine.run(|_| Some(500)).share > 0.99 && machine.allowance.disk.writes.is_none());
 }
 
+#[test]
+fn a_throttle_leaves_the_members_own_limits_in_force() {
+    for (spec, throttle) in [(None, Some(200_000_000)), (Some(200_000_001), None)] {
+        let mut machine = Machine::calm_at(2, 50e6);
+        machine.drain(0, PaceOrder::cap(spec, throttle));
+        let run = machine.run(|_| Some(2));
+        assert_eq!(run.stalled < 0.03, throttle.is_some(), "{run:?}");
+    }
+}
+
 /// Besides 100 requests of 20 ms, each heartbeat has one for each of `more`: its gateway, its shard, and its ms at each.
 fn share_with(more: &[(u64, u16, u64, u64)], waits_for_followers: &[u64]) -> f64 {
     let (mut machine, millis) = (Machine::calm_at(60, f64::MAX), Duration::from_millis);
