@@ -57,6 +57,20 @@ fn a_machine_that_never_keeps_up_adds_little_to_a_drain() {
 }
 
 #[test]
+fn a_shorter_wait_is_enough_if_the_machine_is_short_of_processors() {
+    for is_starved in [false, true] {
+        let (mut cluster, [receiver, _]) = in_mid_drain(false);
+        let flooded = cluster.members.keys().map(|member| (*member, millis(0))).collect();
+        cluster.timing = Some(Timing { disks: [(receiver, millis(1))].into(), flooded, ..Timing::default() });
+        for _ in 0..40 {
+            cluster.timing.as_mut().unwrap().starved.extend(is_starved.then_some((receiver, millis(500))));
+            cluster.run_for(millis(125));
+        }
+        assert_eq!(caps(&cluster).contains_key(&receiver), is_starved);
+    }
+}
+
+#[test]
 fn a_hiccup_slows_nothing() {
     let (mut cluster, [receiver, _]) = in_mid_drain(false);
     slow_down(&mut cluster, &[receiver]);

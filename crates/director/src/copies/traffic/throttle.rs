@@ -18,6 +18,8 @@ use crate::situation::Situation;
 
 /// A machine is behind if writes wait for it this many times as long as for the others, and `HARMLESS` longer.
 const STANDS_OUT_BY: u32 = 2;
+/// This much is enough for a host that is known to be short of processors.
+const STARVED_STANDS_OUT_BY: f64 = 1.25;
 /// One machine in this many may be behind. More are those that the drain keeps busy, such as all leavers.
 const BEHIND_ONE_IN: usize = 5;
 const HARMLESS: Duration = Duration::from_millis(5);
@@ -109,7 +111,11 @@ fn machines_behind(view: View, calm: Duration) -> BTreeSet<IpAddr> {
     waits.sort_unstable_by_key(|(_, wait)| Reverse(*wait));
     let Some(&(_, usual)) = waits.get((waits.len() / BEHIND_ONE_IN).max(1)) else { return BTreeSet::new() };
     let limit = (usual * STANDS_OUT_BY).max(usual + HARMLESS).max(calm);
-    waits.into_iter().filter(|(_, wait)| *wait > limit).map(|(machine, _)| machine).collect()
+    let starved =
+        BTreeSet::from_iter(view.starvation.starved().filter_map(|it| Copies::machine_of(view, it)));
+    let limit =
+        |machine| if starved.contains(&machine) { usual.mul_f64(STARVED_STANDS_OUT_BY) } else { limit };
+    waits.into_iter().filter(|(machine, wait)| *wait > limit(*machine)).map(|(machine, _)| machine).collect()
 }
 
 fn machines_with_gateways_behind(view: View) -> BTreeSet<IpAddr> {

@@ -15,7 +15,7 @@ use super::HARMLESS;
 use crate::core::LinkId;
 
 /// A follower is slow if the member waits this many times as long for it as for the median one, and `HARMLESS` longer.
-const STANDS_OUT_BY: u32 = 3;
+const STANDS_OUT_BY: u32 = 2;
 
 /// The requests that were answered since the last heartbeat.
 #[derive(Default)]

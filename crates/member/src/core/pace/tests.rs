@@ -242,6 +242,7 @@ fn slow_gateways_lower_the_pace_only_if_most_are_slow() {
 #[test]
 fn a_slow_follower_explains_only_the_waits_of_its_own_shards() {
     assert_eq!(share_with(&[(0, 2, 0, 500); 30], &[10, 10, 400]), 1.0);
+    assert_eq!(share_with(&[(0, 2, 0, 100); 30], &[14, 14, 35]), 1.0);
     assert_eq!(share_with(&[(0, 1, 0, 500); 30], &[10, 10, 400]), LEAST_PACE);
     // The member's own link makes all its followers slow.
     assert_eq!(share_with(&[(0, 2, 0, 500); 30], &[300, 300, 400]), LEAST_PACE);
