@@ -17,7 +17,7 @@ use ebb_replication::{CopyRequest, CopyStream, Verdict};
 use ebb_storage::{Admission, CopySocket, CopyTimes, DiskCopy, Export};
 use tokio::io::AsyncWriteExt;
 use tokio::task::{JoinHandle, spawn_local};
-use tracing::{debug, info};
+use tracing::{Level, debug, enabled, info};
 
 use crate::core::Pace;
 use crate::limiter::{Direction, Limiter, Limiters};
@@ -65,7 +65,7 @@ impl Copies {
     /// `experiments/pace/timeline.py` reads these lines.
     fn log_pace(&self, pace: &Pace, used: DiskUse, waits @ Waits { load, .. }: &Waits) {
         let (times, tasks) = (CopyTimes::take(), self.tasks.borrow());
-        if !pace.is_draining() && tasks.is_empty() {
+        if !enabled!(Level::DEBUG) || !pace.is_draining() && tasks.is_empty() {
             return;
         }
         let incoming = tasks.keys().filter(|stream| matches!(stream, CopyStream::Incoming(_))).count();
@@ -73,7 +73,7 @@ impl Copies {
         followers.sort_unstable();
         let followers =
             Vec::from_iter(followers.iter().map(|wait| format!("{:.1}", wait.as_secs_f64() * 1e3)));
-        info!(
+        debug!(
             followers = %followers.join(","),
             period = load.period.as_millis(),
             busy = load.busy.as_millis(),
