@@ -61,7 +61,7 @@ The write p99 in ms, from 10 s after the trouble began. It was 7 to 12 before.
 | | The others | 93 to 144 | 26 to 35; 26 to 38 | 10 to 17 |
 | A member with no clients is | All | 77 to 82 | 77 to 83; 81 to 138 | 59 to 63 |
 
-The address had moved 3.6 to 4.4 s after the cap in four runs, and 6.0 s in the first. Nobody moved when a member or every host was capped, when all shared one cap, under a flood, or when a gateway froze for 1.5 s in each 5.
+The address had moved 3.6 to 4.4 s after the cap in four runs, 5.2 s in a fifth, and 6.0 s in the very first. Nobody moved when a member or every host was capped, when all shared one cap, under a flood, or when a gateway froze for 1.5 s in each 5.
 
 On the rig, with a receiver's processors slowed, the addresses' p99 from 10 s on was 37 to 151 ms with the move of primaries, and 154 to 889 without. The shrink took 1.71 and 1.59 times its roofline. Those are single runs at loads of 305 and 385, so they prove little.
 
