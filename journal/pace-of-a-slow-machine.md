@@ -86,15 +86,22 @@ Both runs withheld 60% of the processors from two receivers, from 5 s on, and de
 | The median address's write p99: before; in the worst window, ms | 41; 145 | 127; 253 |
 | The worst address's, ms | 1,171 | 1,417 |
 
-**These runs differ in more than the build.** In the second, a leaver was slow by itself before the shrink. That tripled the p99, and raised the calm latency from 28 ms to 72, which alone would keep the pace higher. So no change's own gain is known.
+**These runs differ in more than the build.** In the second, a leaver was slow by itself before the shrink. That tripled the p99, and raised the calm latency from 28 ms to 72, which alone would keep the pace higher. So the own gains of these three changes aren't known.
 
 That leaver was throttled within a second, and its copies had other sources 4 s later. One of the two slowed receivers was throttled after 3 s: its copies fell from 56 MB/s to 15, and its tail from 114 ms to 44. The other never was,
 and neither was after the deletion. The lower threshold for starved hosts came from that. The worst address's second came before its clients were moved, and before any throttle.
 
-On the rig, at a load average of over 240, the throttle chose the slowed machine and no other in two runs of two, but only after 3 and 7 s. The rig's p99 didn't change, since its leavers' links were full. With a slowed disk, syncs fell from
-200 ms to under 40 once the cap held, but the member had been sidelined by then.
+A third run, of `679b6396`, had the same slow leaver and took 30.2 s, at a best rate of 4.33 GB/s. Both slowed receivers were throttled, after 2 and 3 s, while the others kept a pace of 90% and 225 MB/s. One's tail fell from 221 ms to 60,
+at 4 MB/s. Its worst address still had 1.6 s, so **the throttle comes too late for a gateway that suddenly loses its processors.** No real run has had the lower thresholds.
 
-A disk's ceiling now climbs by 30% a heartbeat until its first stall, so it passes 330 MB/s after four heartbeats instead of eight. By arithmetic that wins 0.6 s, and a capped disk's first stall lasts about 49 ms instead of 35.
+Throttling costs a drain little. `ebb-drain-sim --real --writes 1500` took 32.6 s, as the mean of four seeds. With 20 ms added to the slowed machines' syncs, all of them were throttled and some were sidelined. It then took 33.0 s,
+and moved 1.013 times the least bytes instead of 1.008.
+
+On the rig, at a load average of over 240, the throttle chose the slowed machine and no other in two runs of two, but only after 3 and 7 s. The rig's p99 didn't change, since its leavers' links were full. With a slowed disk, syncs fell from
+200 ms to under 40 once the cap held, but the member had been sidelined by then. **So the throttle doesn't save a member whose disk slows from being sidelined,** which takes only 2 s.
+
+A disk's ceiling now climbs by 30% a heartbeat until its first stall, so it passes 330 MB/s after four heartbeats instead of eight. In the third run's first three seconds a receiver took 84, 181 and 223 MB/s, against 82, 117 and 181 in the second, which is 0.5 s won.
+By [the earlier arithmetic](byte-pace.md#why-a-short-drain-cant-meet-both-targets), a capped disk's first stall lasts about 49 ms instead of 35. That wasn't measured.
 
 ## What stands in the way of 1.5 times the p99
 
