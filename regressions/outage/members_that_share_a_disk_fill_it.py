@@ -1,11 +1,8 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A member "takes a write only if its disk could log it, flush it, and still compact its shard", and "reads and deletions go on" (docs/capacity.md).
 
 Each of three disks of 700 MiB has eight members, and gets values of 8 MB until writes are refused. Then 128 clients give them new deadlines
 for 25 s. No disk may run out, and soon after the load reads and deletions must work.
-
-It passes most runs, but a disk can still touch 0 bytes for a moment.
 
 With --control each disk has one member. Needs root, for the mounts.
 """

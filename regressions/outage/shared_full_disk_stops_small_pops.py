@@ -4,7 +4,6 @@
 Each disk has two members, and other files leave 42 MiB of it free. One client then pops a list of 6 KB, and another deletes a
 key of the same tag. Both must be answered, as on 0.6.0. With --control each disk has one member. Needs root, for the mounts.
 """
-# Expected to fail: the bug is open.
 
 from heavy import *
 

@@ -183,7 +183,7 @@ fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     }
     let disk = member.space.measure();
     let load = meter.take(store.throttle());
-    core.store_mut().set_neighbors(member.space.neighbors());
+    core.store_mut().set_claims(member.space.claims());
     core.store_mut().set_log_room(disk.room_for_a_log());
     member.backups.note_disk(&mut core, disk);
     core.sync_cycle().steer(member.now(), member.space.waiting_logs(), || meter.processors.take_used());

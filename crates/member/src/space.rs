@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use ebb_protocol::ShardId;
 use ebb_protocol::capacity::{Account, DiskSpace, Purpose, Shortage};
 use ebb_protocol::launch::MemberLaunch;
-use ebb_storage::{Neighbors, Owner, SpaceMeter};
+use ebb_storage::{Claims, Owner, SpaceMeter};
 
 pub struct Space {
     account: Mutex<Account>,
@@ -54,8 +54,8 @@ impl Space {
     }
 
     /// As of the last measurement.
-    pub fn neighbors(&self) -> Neighbors {
-        self.meter.neighbors()
+    pub fn claims(&self) -> Option<Claims> {
+        self.meter.claims()
     }
 
     /// Whether a member of another cluster runs on the disk.

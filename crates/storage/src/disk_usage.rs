@@ -17,6 +17,7 @@ use ebb_protocol::capacity::{DiskSpace, Usage};
 use ebb_protocol::{ClusterId, MemberId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::claims::{CLAIMS_FILE, Claims};
 use crate::pools;
 
 /// The file's name in a host's folder in memory.
@@ -30,6 +31,8 @@ const RECORD_BYTES: usize = 64;
 const RECORD_LASTS: Duration = Duration::from_secs(10);
 /// A member that has stopped no longer waits for the disk.
 const LOG_SHARE_LASTS_MILLIS: u64 = 1000;
+/// Nor will it soon write what it has claimed. A running one renews its claim at every heartbeat.
+const CLAIM_LASTS: Duration = Duration::from_secs(3);
 /// Shares are counted in these parts.
 const WHOLE_SHARE: f64 = 1000.0;
 /// Unless it has room reserved, a member reads the whole file only once in this time for each member there. Otherwise the
@@ -95,16 +98,9 @@ struct Reading {
     place: usize,
     id: u32,
     others: Usage,
-    neighbors: Neighbors,
+    /// Its device, if other members run on that.
+    shared_device: Option<u64>,
     good_until: u64,
-}
-
-/// The other members that run on a member's disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Neighbors {
-    pub count: u64,
-    /// How many come before it, in an order that all agree on.
-    pub ahead: u64,
 }
 
 impl SpaceMeter {
@@ -131,9 +127,13 @@ impl SpaceMeter {
         self.log_shares.load(Relaxed) as f64 / WHOLE_SHARE
     }
 
-    /// As of the last [`Self::publish`].
-    pub fn neighbors(&self) -> Neighbors {
-        self.last_reading.lock().expect("a panic ends the process").map(|it| it.neighbors).unwrap_or_default()
+    /// `None` if the member was alone on its disk at the last [`Self::publish`].
+    pub fn claims(&self) -> Option<Claims> {
+        let last = (*self.last_reading.lock().expect("a panic ends the process"))?;
+        let device = last.shared_device?;
+        // All the hosts of a machine link to one file of records, and the claims lie beside that.
+        let records = std::fs::read_link(&self.records).unwrap_or_else(|_| self.records.clone());
+        Claims::open(&records.with_file_name(CLAIMS_FILE), last.place, device, CLAIM_LASTS).ok()
     }
 
     /// The disk, and what each running member takes up on it.
@@ -169,13 +169,10 @@ impl SpaceMeter {
                 continue;
             }
             let others = members.iter().filter(|(it, _)| *it != owner).map(|(_, usage)| *usage).sum();
-            let neighbors = Neighbors {
-                count: members.iter().filter(|(it, _)| *it != owner).count() as u64,
-                ahead: members.iter().take_while(|(it, _)| *it != owner).count() as u64,
-            };
+            let shared_device = members.iter().any(|(it, _)| *it != owner).then_some(self.device()?);
             let good_until = now_millis() + members.len() as u64 * MILLIS_PER_MEMBER;
             *self.last_reading.lock().expect("a panic ends the process") =
-                Some(Reading { place, id: disk.id, others, neighbors, good_until });
+                Some(Reading { place, id: disk.id, others, shared_device, good_until });
             return Ok(DiskSpace { usage: [others, usage].into_iter().sum(), ..disk });
         }
     }
@@ -246,7 +243,7 @@ fn read(mut file: &File) -> io::Result<(u64, Vec<Option<Record>>)> {
 }
 
 /// By a clock that all processes share, and that nobody can set.
-fn now_millis() -> u64 {
+pub(crate) fn now_millis() -> u64 {
     let now = rustix::time::clock_gettime(rustix::time::ClockId::Monotonic);
     now.tv_sec as u64 * 1000 + now.tv_nsec as u64 / 1_000_000
 }

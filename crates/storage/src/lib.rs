@@ -8,6 +8,7 @@
 //! Both stores change a replica's state by the same `rules`, and a test compares them call by call. `disk` says how
 //! the log and the trees fit together, and `docs/internals/storage.md` has an outline.
 
+mod claims;
 mod digest;
 mod disk;
 mod disk_usage;
@@ -20,13 +21,14 @@ mod removal;
 mod row;
 mod rules;
 
+pub use claims::{CLAIMS_FILE, Claim, Claims};
 pub use disk::recount::{Recount, Recounted};
 pub use disk::{
     Admission, CopySocket, CopyTimes, DISK_FAILURE_EXIT_CODE, DiskCopy, DiskStore, Export, Import, Limits,
     Options, Stamper, Unlimited, check_format, origin_of, read_folder, set_disk_rates, take_disk_use,
     unshare,
 };
-pub use disk_usage::{DISK_USAGE_FILE, Neighbors, Owner, SpaceMeter};
+pub use disk_usage::{DISK_USAGE_FILE, Owner, SpaceMeter};
 pub use high_water::HighWaterMark;
 pub use memory::{MemoryCopy, MemoryDisk, MemoryStore};
 pub use pools::caches_reads;

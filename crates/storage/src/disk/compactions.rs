@@ -132,7 +132,7 @@ impl DiskStore {
             let fits = |choice: &Choice| self.lane_for(choice) == lane && choice.room_bytes() <= room;
             let mut queue = self.summaries.compactions[index].iter().rev();
             let chosen = queue.find_map(|&(_, it)| Some((it, self.choices(it).into_iter().find(fits)?)));
-            if let Some((shard, choice)) = chosen {
+            if let Some((shard, choice)) = chosen.filter(|(_, it)| self.claim_for_a_job(it.room_bytes())) {
                 self.start_compaction(shard, lane, choice);
                 self.summarize();
             }

@@ -11,11 +11,11 @@
 //!
 //! Once nothing is left to free, waiting gains nothing, and a few values at a time pass the floor.
 //!
-//! Members that share a disk can't see what the others owe. So on a full shard each counts its writes once for every member,
-//! and they pass the floor in turns.
+//! Members that share a nearly full disk count each other's [claims](crate::claims) beside what they owe themselves.
 
 use std::cell::Cell;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use ebb_protocol::ShardId;
 use ebb_protocol::store::{SMALL_WRITE_BYTES, Taker};
@@ -23,7 +23,7 @@ use ebb_protocol::store::{SMALL_WRITE_BYTES, Taker};
 use super::DiskStore;
 use super::jobs::Lane;
 use super::volume::Kind;
-use crate::Neighbors;
+use crate::claims::{Claim, Claims};
 
 /// A value is written to the log, to its mirror and to a table.
 const TIMES_WRITTEN: u64 = 3;
@@ -35,8 +35,10 @@ const LOOK_GAP: Duration = Duration::from_millis(10);
 const LIGHT_RATE: u64 = 4;
 /// Light writes may get this far ahead of their rate.
 const LIGHT_BURST: u64 = 8;
-/// Within this, what one member has logged shows in the free space that the next one measures.
-const TURN_MILLIS: u64 = 250;
+/// Claims are exchanged only on a disk with fewer reserves free than this.
+const NEARLY_FULL_RESERVES: u64 = 64;
+/// Smaller values are claimed with the next measurement, which comes after a few of them.
+const CLAIMED_AT_ONCE_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Shortage {
@@ -48,11 +50,18 @@ pub enum Shortage {
     Severe,
 }
 
+/// One measurement of the disk.
+#[derive(Clone, Copy, Default)]
+struct Room {
+    /// With the store's tables that are still being written.
+    free: u64,
+    others: Claim,
+}
+
 /// The disk as of the last measurement.
 #[derive(Default)]
 pub struct Floor {
-    /// With the tables that are still being written.
-    free: u64,
+    room: Room,
     /// What the log has yet to write.
     unwritten: u64,
     /// Logged, and yet to be flushed.
@@ -62,7 +71,8 @@ pub struct Floor {
     /// How far the log is ahead of [`LIGHT_RATE`], up to two bursts.
     burst: u64,
     is_freeing: bool,
-    neighbors: Neighbors,
+    /// Only on a shared disk.
+    claims: Option<Claims>,
     pub shortage: Shortage,
     /// In this shortage.
     has_warned: Cell<bool>,
@@ -87,12 +97,6 @@ impl Floor {
             most_needed.set(Some((own, Instant::now())));
         }
         own.max(others)
-    }
-
-    /// A disk's members share a clock.
-    fn has_turn(&self) -> bool {
-        let turn = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64 / TURN_MILLIS;
-        turn % (self.neighbors.count + 1) == self.neighbors.ahead
     }
 
     fn shortage_by_signs(&self) -> Shortage {
@@ -120,8 +124,47 @@ impl DiskStore {
     }
 
     /// Due whenever the disk has been measured.
-    pub fn set_neighbors(&mut self, neighbors: Neighbors) {
-        self.floor.neighbors = neighbors;
+    pub fn set_claims(&mut self, claims: Option<Claims>) {
+        self.floor.claims = claims;
+    }
+
+    /// `None` unless the disk is shared and nearly full.
+    fn claims(&self) -> Option<&Claims> {
+        let is_nearly_full = self.floor.room.free < NEARLY_FULL_RESERVES * self.limits.reserve_bytes;
+        self.floor.claims.as_ref().filter(|_| is_nearly_full)
+    }
+
+    /// What the store would owe the disk with one more value and one more job.
+    fn claim_with(&self, value_bytes: u64, job_bytes: u64) -> Claim {
+        let (floor, logged) = (&self.floor, self.clock - self.floor.clock + value_bytes);
+        let written = self.table_cache.volume.unfinished_bytes.load(Ordering::Relaxed);
+        Claim {
+            log: 2 * (floor.unwritten + logged),
+            // A store that rests would never give this up.
+            unflushed: (floor.unflushed + logged).saturating_sub(self.resting_bytes()),
+            jobs: (floor.compaction_bytes() + self.summaries.flushing).saturating_sub(written) + job_bytes,
+        }
+    }
+
+    /// The disk is measured last, since a claim shrinks only once its bytes are there.
+    fn room_after_claiming(&self, claim: Claim) -> Room {
+        let others = self.claims().map(|claims| claims.exchange(claim)).unwrap_or_default();
+        Room { free: self.table_cache.volume.free_with_unfinished(), others }
+    }
+
+    /// Claims room that the last measurement showed, unless another member has been quicker.
+    fn confirm(&self, value_bytes: u64, job_bytes: u64, fits: impl Fn(Room) -> bool) -> bool {
+        let Some(claims) = self.claims() else { return true };
+        let is_confirmed = fits(self.room_after_claiming(self.claim_with(value_bytes, job_bytes)));
+        if !is_confirmed {
+            claims.exchange(self.claim_with(0, 0));
+        }
+        is_confirmed
+    }
+
+    /// Due just before a flush or compaction that fits in [`Self::room_for_a_job`] starts.
+    pub(super) fn claim_for_a_job(&self, bytes: u64) -> bool {
+        self.confirm(0, bytes, |room| bytes <= self.part_for_a_job(room))
     }
 
     /// So little may be unflushed while the store counts as having nothing to free.
@@ -131,19 +174,21 @@ impl DiskStore {
 
     /// See [`ebb_protocol::store::Store::has_room`].
     pub(super) fn keeps_its_floor(&self, shard: ShardId, bytes: u64, taker: Taker) -> bool {
+        let fits = |room| self.fits_in(room, shard, bytes, taker);
+        fits(self.floor.room) && (bytes < CLAIMED_AT_ONCE_BYTES || self.confirm(bytes, 0, fits))
+    }
+
+    fn fits_in(&self, Room { free, others }: Room, shard: ShardId, bytes: u64, taker: Taker) -> bool {
         let floor = &self.floor;
         let logged = self.clock - floor.clock;
         let owed = 2 * floor.unwritten + floor.unflushed + TIMES_WRITTEN * logged;
-        let is_shared =
-            floor.neighbors.count > 0 && taker == Taker::Primary && self.housekeeping.full.contains(&shard);
-        let by_neighbors = if is_shared { floor.neighbors.count * (owed + TIMES_WRITTEN * bytes) } else { 0 };
-        let (left, cost) = (floor.free.saturating_sub(owed + by_neighbors), TIMES_WRITTEN * bytes);
-        let running = floor.compaction_bytes();
+        let (left, cost) = (free.saturating_sub(owed + others.log + others.unflushed), TIMES_WRITTEN * bytes);
+        let running = floor.compaction_bytes() + others.jobs;
         if left >= cost + self.reserve(272) + self.summaries.largest_tree().max(running) {
             return true;
         }
         // Room that others have taken from a large shard is not for writes to win back.
-        let own = Some(self.summaries.live_bytes(shard)).filter(|own| *own <= floor.free + self.reserve(128));
+        let own = Some(self.summaries.live_bytes(shard)).filter(|own| *own <= free + self.reserve(128));
         let to_compact = own.unwrap_or(0).max(running);
         let (kept, shortage) = match self.housekeeping.full.contains(&shard) {
             true => (self.reserve(48), Shortage::Severe),
@@ -166,33 +211,34 @@ impl DiskStore {
         let is_small = bytes <= SMALL_WRITE_BYTES as u64;
         let is_resting = !floor.is_freeing
             && (is_small || floor.unwritten + floor.unflushed + logged <= 2 * self.resting_bytes());
-        let fits_beside =
-            |parts| floor.free >= floor.unwritten + logged + running + bytes + self.reserve(parts);
-        if !is_small && !fits_beside(3) && !floor.has_warned.replace(true) {
+        let fits_beside = |kept| free >= floor.unwritten + logged + others.log + running + bytes + kept;
+        if !is_small && !fits_beside(self.reserve(3)) && !floor.has_warned.replace(true) {
             tracing::error!("the disk is full, and writes wait until space is freed");
         }
+        // Each member of a shared disk may be resting, and so may those of the other replicas' disks, which send as much.
+        let is_shared = floor.claims.is_some();
+        let for_primaries = if is_shared { others.unflushed + (2 * cost).min(self.reserve(48)) } else { 0 };
+        let for_followers = self.reserve(3) + if is_shared { bytes } else { 0 };
         match taker {
-            // The other replicas' disks have their turns at the same time, and send as much.
-            Taker::Primary if is_shared && !is_small => {
-                is_resting && floor.has_turn() && fits_beside(48 + (2 * cost / self.reserve(1)).min(32))
-            }
-            Taker::Primary => is_resting && fits_beside(if is_small { 4 } else { 32 }),
-            Taker::Follower => is_resting && (is_small || fits_beside(3)),
-            Taker::OverdueFollower => is_small || fits_beside(3),
+            Taker::Primary if is_small => is_resting && fits_beside(self.reserve(4)),
+            Taker::Primary => is_resting && fits_beside(self.reserve(32) + for_primaries),
+            Taker::Follower => is_resting && (is_small || fits_beside(for_followers)),
+            Taker::OverdueFollower => is_small || fits_beside(for_followers),
         }
     }
 
     /// Due whenever more than a little has been logged, and now and then for what others do to the disk.
     pub(super) fn measure_room(&mut self) {
-        let (free, unwritten) = (self.table_cache.volume.free_with_unfinished(), self.log.unwritten_bytes());
+        let unwritten = self.log.unwritten_bytes();
         let (now, rate, burst) = (Instant::now(), self.reserve(LIGHT_RATE), self.reserve(LIGHT_BURST));
         let floor = &mut self.floor;
         let seconds = floor.time.replace(now).map_or(f64::INFINITY, |last| (now - last).as_secs_f64());
         let ahead = (floor.burst + self.clock - floor.clock).saturating_sub((seconds * rate as f64) as u64);
         floor.burst = ahead.min(2 * burst);
-        (floor.free, floor.unwritten, floor.unflushed, floor.clock) =
-            (free, unwritten, self.summaries.memory, self.clock);
-        if free < unwritten + self.summaries.memory + self.reserve(48) {
+        (floor.unwritten, floor.unflushed, floor.clock) = (unwritten, self.summaries.memory, self.clock);
+        self.floor.room = self.room_after_claiming(self.claim_with(0, 0));
+        let Room { free, others } = self.floor.room;
+        if free < unwritten + self.summaries.memory + others.unflushed + self.reserve(48) {
             self.floor.note(Shortage::Severe);
         }
         for sign in &mut self.floor.signs {
@@ -211,7 +257,7 @@ impl DiskStore {
 
     /// Others have taken all that the floor should have kept, or an earlier release has.
     pub(super) fn is_out_of_room(&self) -> bool {
-        self.floor.free < self.reserve(32)
+        self.floor.room.free < self.reserve(32)
     }
 
     fn is_writing_tables(&self) -> bool {
@@ -220,17 +266,22 @@ impl DiskStore {
 
     /// What one more flush or compaction may write. On a disk that is short, a lone one gets all but the log's next frames.
     pub(super) fn room_for_a_job(&self) -> u64 {
-        let is_alone = self.is_short_of_room() && !self.is_writing_tables();
-        let kept = if is_alone { self.reserve(1).min(self.floor.free / 4) } else { self.reserve(32) };
+        self.part_for_a_job(self.floor.room)
+    }
+
+    fn part_for_a_job(&self, Room { free, others }: Room) -> u64 {
+        let is_alone = self.is_short_of_room() && !self.is_writing_tables() && others.jobs == 0;
+        let kept = if is_alone { self.reserve(1).min(free / 4) } else { self.reserve(32) };
         let taken = self.floor.unwritten + self.floor.compaction_bytes() + self.summaries.flushing;
-        self.floor.free.saturating_sub(kept + taken)
+        free.saturating_sub(kept + taken + others.log + others.jobs)
     }
 
     /// Due once the jobs that fit have started.
     pub(super) fn free_the_rest(&mut self) {
         let has_unfinished_work = self.summaries.memory > self.resting_bytes()
             || self.summaries.space.garbage > self.resting_bytes();
-        let is_stuck = self.is_out_of_room() && has_unfinished_work && !self.is_writing_tables();
+        let is_any_writing = self.is_writing_tables() || self.floor.room.others.jobs > 0;
+        let is_stuck = self.is_out_of_room() && has_unfinished_work && !is_any_writing;
         if is_stuck {
             self.give_up_mirrors();
         }
@@ -242,8 +293,9 @@ impl DiskStore {
         self.floor.is_freeing = self.is_writing_tables()
             || !self.replaced_tables.is_empty()
             || self.table_cache.volume.trash.is_busy();
-        let awaits_turn = self.floor.shortage == Shortage::Severe && self.floor.neighbors.count > 0;
-        if awaits_turn || self.is_short_of_room() && (self.floor.is_freeing || self.floor.unwritten > 0) {
+        // Nor do the others on the disk report what they free.
+        let may_change = self.floor.is_freeing || self.floor.unwritten > 0 || self.floor.claims.is_some();
+        if self.is_short_of_room() && may_change {
             self.log.set_alarm(LOOK_GAP);
         }
     }

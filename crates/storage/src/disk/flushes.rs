@@ -112,6 +112,9 @@ impl DiskStore {
             else {
                 return;
             };
+            if self.is_short_of_room() && !self.claim_for_a_job(self.flush_bytes(shard)) {
+                return;
+            }
             self.start_flush(shard);
             self.summarize();
         }

@@ -1,8 +1,10 @@
 //! A disk keeps the room that it needs to free itself.
 
+use std::time::Duration;
+
 use ebb_protocol::ShardId;
 use ebb_protocol::store::{Store, Taker};
-use ebb_storage::{Limits, Neighbors};
+use ebb_storage::{CLAIMS_FILE, Claim, Claims, Limits};
 
 use crate::support::{Home, Running, TINY, at, noise, put};
 
@@ -56,12 +58,12 @@ fn flush_all(running: &mut Running) {
 
 /// The store's own timer stands for the heartbeats and requests that would ask again.
 fn wait_for_room(running: &mut Running, key: u16, taker: Taker) {
-    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+    let deadline = std::time::Instant::now() + Duration::from_secs(60);
     while !running.store.has_room(shard_of(key), VALUE_BYTES, taker) {
         assert!(std::time::Instant::now() < deadline, "there is never room");
         running.store.set_log_room(0);
         running.store.maintain();
-        std::thread::sleep(std::time::Duration::from_millis(1));
+        std::thread::sleep(Duration::from_millis(1));
     }
 }
 
@@ -183,19 +185,60 @@ fn a_flush_waits_while_it_would_log_far_more_again_than_it_frees() {
     assert!(!running.store.is_flushing(shard) && running.store.state(shard).log.base == log.base);
 }
 
+/// Returns the place of another member on the same disk.
+fn share_its_disk(running: &mut Running, memory: &tempfile::TempDir) -> Claims {
+    let open = |place| Claims::open(&memory.path().join(CLAIMS_FILE), place, 0, Duration::MAX).unwrap();
+    running.store.set_claims(Some(open(0)));
+    open(1)
+}
+
 #[test]
-fn a_large_rewrite_on_a_full_disk_that_is_shared_waits_for_its_members_turn() {
-    let (home, shard) = (Home::in_memory(), shard_of(0));
-    let store = &mut home.open(LIMITS).store;
-    store.set_disk_size(used(&home) + RESERVE);
-    // The turn of the first of so many is thousands of years away.
-    store.set_neighbors(Neighbors { count: 1 << 40, ahead: 0 });
-    assert!(store.has_room(shard, VALUE_BYTES, Taker::Primary));
-    store.note_full([shard].into());
-    assert!(!store.has_room(shard, VALUE_BYTES, Taker::Primary));
-    assert!(
-        store.has_room(shard, 100, Taker::Primary) && store.has_room(shard, VALUE_BYTES, Taker::Follower)
-    );
-    store.set_neighbors(Neighbors::default());
-    assert!(store.has_room(shard, VALUE_BYTES, Taker::Primary));
+fn room_on_a_shared_disk_goes_to_the_member_that_claims_it_first() {
+    for taker in [Taker::Primary, Taker::Follower, Taker::OverdueFollower] {
+        let (home, memory, shard) = (Home::in_memory(), tempfile::tempdir().unwrap(), shard_of(0));
+        let mut running = home.open(LIMITS);
+        let (neighbor, store) = (share_its_disk(&mut running, &memory), &mut running.store);
+        store.set_disk_size(used(&home) + RESERVE);
+        store.note_full([shard].into());
+        // The store doesn't measure its disk again between these claims and its answers.
+        let before = neighbor.exchange(Claim::default());
+        for claim in [Claim { log: RESERVE, ..Claim::default() }, Claim { jobs: RESERVE, ..Claim::default() }]
+        {
+            neighbor.exchange(claim);
+            assert!(!store.has_room(shard, VALUE_BYTES, taker));
+            assert_eq!(neighbor.exchange(Claim::default()), before);
+        }
+        // A flush can wait, and a follower mustn't wait for it.
+        neighbor.exchange(Claim { unflushed: RESERVE, ..Claim::default() });
+        assert_eq!(store.has_room(shard, VALUE_BYTES, taker), taker != Taker::Primary);
+        neighbor.exchange(Claim::default());
+        assert!(store.has_room(shard, VALUE_BYTES, taker));
+        assert_eq!(neighbor.exchange(Claim::default()).log, before.log + 2 * VALUE_BYTES as u64);
+    }
+}
+
+#[test]
+fn a_short_rewrite_passes_the_floor_of_a_shared_disk_as_it_does_on_a_lone_one() {
+    let (home, memory, shard) = (Home::in_memory(), tempfile::tempdir().unwrap(), shard_of(0));
+    let mut running = home.open(LIMITS);
+    share_its_disk(&mut running, &memory);
+    running.store.set_disk_size(used(&home) + RESERVE * 42 / 128);
+    running.store.note_full([shard].into());
+    assert!(running.store.has_room(shard, 6000, Taker::Primary));
+}
+
+#[test]
+fn a_flush_on_a_short_disk_waits_for_the_room_that_another_members_job_has_claimed() {
+    let (home, memory, shard) = (Home::in_memory(), tempfile::tempdir().unwrap(), shard_of(0));
+    let mut running = home.open(LIMITS);
+    let neighbor = share_its_disk(&mut running, &memory);
+    running.store.set_disk_size(used(&home) + RESERVE);
+    // The claim on the tables' room keeps the store short.
+    neighbor.exchange(Claim { log: 0, unflushed: RESERVE, jobs: RESERVE });
+    running.store.set_log_room(0);
+    (0..4).for_each(|key| _ = write(&mut running, key * SHARDS));
+    running.sync();
+    assert!(!running.store.is_flushing(shard) && home.files("table").is_empty());
+    neighbor.exchange(Claim { unflushed: RESERVE, ..Claim::default() });
+    running.eventually(|| !home.files("table").is_empty());
 }
