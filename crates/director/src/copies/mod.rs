@@ -1,11 +1,13 @@
 //! The leader's part in copies. The plan says where each shard is to be, and this brings the data there.
 //!
 //! `queue` works out the copies that a shard needs. `schedule` starts them as far as each machine's own pace allows, and
-//! `sources` chooses where they come from. Receivers report on them, from which `transfers` finds those that have stopped, and `speeds`
-//! how fast each end is. `reassign` then moves the copies that would end last. None of it is committed but the orders.
+//! `sources` chooses where they come from. Receivers report on them, from which `transfers` finds those that have stopped, `speeds`
+//! how fast each end is, and `leavers` whether those need help.
+//! `reassign` then moves the copies that would end last. None of it is committed but the orders.
 
 pub(crate) mod backlog;
 mod intake;
+mod leavers;
 mod queue;
 mod reassign;
 mod schedule;
@@ -24,6 +26,7 @@ use ebb_protocol::copy::{InFlight, PaceOrder};
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId, ShardId, Time};
 
+use self::leavers::Leavers;
 use self::queue::{CopyQueue, Requests};
 use self::reassign::Lateness;
 use self::schedule::Usage;
@@ -42,6 +45,7 @@ pub(crate) struct Copies {
     requests: Requests,
     transfers: Transfers,
     speeds: Speeds,
+    leavers: Leavers,
     traffic: Traffic,
     reassigned_at: Time,
     logged_at: Time,
@@ -65,6 +69,7 @@ impl Copies {
             transfers,
             speeds,
             lateness,
+            leavers: Leavers::default(),
             behind: BTreeSet::new(),
             traffic: Traffic::new(now, calm_micros),
             reassigned_at: now,
@@ -207,6 +212,7 @@ impl Copies {
             pace_percent = self.pace_percent(),
             mb_per_second = self.traffic.copy_bytes_per_second as u64 / 1_000_000,
             calm_micros = self.traffic.calm_micros(),
+            leavers_are_the_limit = self.leavers.are_the_limit(),
             "copying"
         );
     }
@@ -231,14 +237,18 @@ impl Copies {
         let cap = self.cap(view);
         if view.unfinished.is_empty() || view.map.policy.paused || self.speeds.cap != cap {
             self.speeds = Speeds::under(cap);
+            self.leavers = Leavers::default();
             self.behind.clear();
         }
         let shipping = shipping.filter(|(it, order)| !transfers.has_crossed(it.record.id, *order));
         let progress = shipping.map(|(it, order)| (it.record.id, order, transfers.bytes_left(it, order)));
-        self.speeds
+        let (moved, seconds) = self
+            .speeds
             .sample(view.now, progress, has_arrived, |shard, order| transfers.awaits_offer(shard, order));
+        self.leavers.compare(view, &moved, seconds);
         let barred_have_changed = self.transfers.review(view.now, running);
         self.traffic.review(view, self.queue.has_work(), cap, actions);
+        self.count_backlogs_of_leavers(view);
         self.log_progress(view);
         self.look_again();
         Review { futile, barred_have_changed }

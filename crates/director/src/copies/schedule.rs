@@ -45,6 +45,8 @@ pub(super) struct Usage {
     pub pairs: BTreeMap<(MemberId, MemberId), usize>,
     /// The smallest request for which each could be sending a shard that is on its way.
     pub requests: BTreeMap<MemberId, usize>,
+    /// The copies that come from members that stay: into each receiver, and in all.
+    pub from_stayers: (BTreeMap<MemberId, usize>, usize),
 }
 
 #[derive(Clone, Copy, Default)]
@@ -198,6 +200,10 @@ impl Copies {
         *usage.hosts.entry(view.roster.members[&to].host).or_default() += bytes;
         *usage.machines.entry(Self::machine_of(view, to)).or_default() += streams;
         *usage.pairs.entry((from, to)).or_default() += copies;
+        if !view.roster.is(from, |it| it.is_leaving()) {
+            *usage.from_stayers.0.entry(to).or_default() += copies;
+            usage.from_stayers.1 += copies;
+        }
     }
 
     fn count_crossed(view: View, usage: &mut Usage, shard: ShardId, to: MemberId) {

@@ -1,7 +1,8 @@
 //! Chooses the replica that a copy comes from.
 //!
 //! Any sound one will do. But a planned move from another than [the replica that it replaces](crate::soundness) has to be
-//! compared with that one, which reads the shard twice more. So that replica sends unless it would hold the copy back.
+//! compared with that one, which reads the shard twice more. So that replica sends unless it would hold the copy back,
+//! or the [leavers](super::leavers) together hold the drain back.
 
 use ebb_protocol::copy::STREAMS_OUT;
 use ebb_protocol::map::CopyOrder;
@@ -21,6 +22,10 @@ const COST_OF_ANOTHER_ZONE: f64 = 1.3;
 const COST_OF_SAME_PAIR: f64 = 3.0;
 /// A source holds a copy back if it has this many times the streams of the receiver, and of another source.
 const CROWDED: f64 = 2.0;
+/// A copy that can help the leavers goes ahead of any that can't.
+const COST_OF_HELPING: f64 = 0.01;
+/// While the leavers need help, a shard's copies should run one after another, so that the first can send the others.
+const COST_OF_SAME_SHARD: f64 = 2.0;
 
 impl Copies {
     /// Returns the cost and the source of a copy that is about to start. `None` if it should wait for a source.
@@ -64,7 +69,37 @@ impl Copies {
                 && is_free(from)
                 && replaced.is_none_or(|it| it == from || relieves(it, from))
         };
-        self.best_source(situation, usage, to, may_send)
+        let Some(leaver) = replaced.filter(|it| situation.is_leaving(*it) && self.speeds.cap.is_none())
+        else {
+            return self.best_source(situation, usage, to, may_send);
+        };
+        let may_help = |from| {
+            !situation.is_leaving(from)
+                && !situation.is_sidelined(from)
+                && !share_a_machine(situation, leaver, from)
+                && !self.behind.contains(&from)
+                && load(from) <= self.leavers.helping_streams().ceil() + 1.0
+                && is_free(from)
+                && keeps_up(&from)
+        };
+        let is_outnumbered = load(leaver) > (1 + usage.inflow(to).copies) as f64;
+        if is_outnumbered
+            && situation.compares_sources()
+            && self.takes_help(usage, to)
+            && let Some((cost, from)) = self.best_source(situation, usage, to, may_help)
+        {
+            return Some((cost * COST_OF_HELPING / self.leavers.weight(leaver), from));
+        }
+        let (cost, from) = self.best_source(situation, usage, to, may_send)?;
+        let is_too_soon = self.leavers.are_the_limit() && self.queue.running.contains_key(&waiting.shard);
+        Some((cost * if is_too_soon { COST_OF_SAME_SHARD } else { 1.0 } / self.leavers.weight(leaver), from))
+    }
+
+    /// Whether the receiver may have one more stream from a member that stays.
+    fn takes_help(&self, usage: &Usage, to: MemberId) -> bool {
+        let ((by_receiver, all), most) = (&usage.from_stayers, self.leavers.helping_streams());
+        (by_receiver.get(&to).copied().unwrap_or(0) as f64) < most
+            && (*all as f64) < most * self.queue.by_target.len() as f64
     }
 
     /// Returns the cheapest source with its cost, which is about how long the copy would take, in parts of the usual time.

@@ -89,13 +89,14 @@ impl Speeds {
     }
 
     /// Takes each copy that is shipping, with the bytes that it has left. `has_arrived` is asked about those that were.
+    /// Returns the bytes that each has moved, and in how many seconds.
     pub fn sample(
         &mut self,
         now: Time,
         shipping: impl Iterator<Item = (ShardId, CopyOrder, u64)>,
         has_arrived: impl Fn(ShardId, MemberId) -> bool,
         awaits_offer: impl Fn(ShardId, CopyOrder) -> bool,
-    ) {
+    ) -> (Vec<(CopyOrder, f64)>, f64) {
         let seconds = (now - std::mem::replace(&mut self.sampled_at, now)).as_secs_f64();
         let mut earlier = std::mem::take(&mut self.streams);
         let mut moved = Vec::new();
@@ -118,6 +119,7 @@ impl Speeds {
         if !moved.is_empty() {
             self.add(&moved, seconds);
         }
+        (moved, seconds)
     }
 
     fn add(&mut self, moved: &[(CopyOrder, f64)], seconds: f64) {
