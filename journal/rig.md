@@ -19,6 +19,8 @@ stopped its clock at the last copy.
 | Who leaves | Two holders of the large shard are retired by name | Leaving it to Ebb, which prefers the emptiest members. Naming hosts without `--zones` was refused, since the zones that shrink are chosen apart from them |
 | Telling comparisons from reading back | A member has an `ebb-digest` thread while it compares | `status`, which doesn't say |
 
+[Slowing machines in mid-drain](slow-machines-on-the-rig.md) came later, with two lighter shapes.
+
 The roofline is the larger of a survivor's even share and the largest replica that moves, over the lower of the link's payload rate and the disk's. It leaves out the
 clients' bytes, which were 2 to 3% of a cap.
 

@@ -192,8 +192,8 @@ def upgrade() -> None:
         say(
             f"{line}, with {ebb(f'status {NAME}')['drain']['bytesLeft'] >> 20} MiB left"
         )
-        ebb(line)
         before = {pod["version"] for pod in ebb("get pods") if pod["cluster"]}
+        ebb(line)
         while before & {pod["version"] for pod in ebb("get pods") if pod["cluster"]}:
             time.sleep(0.5)
         say("the members have changed over")
