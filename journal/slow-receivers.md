@@ -91,7 +91,8 @@ Members that end outside 50 to 130% are levelled, but not before 30 s after the 
 - **The tail is 3.0 s, against a target of 2.** With no machine slowed it was 2.4. A last copy of 280 MB takes 1.2 to 5.6 s between two machines, whoever receives it.
 - **The job takes twice its roofline of 16.0 s, against a target of 1.25.** Half of the receivers end at 26 s with or without slow machines, so the rest isn't a matter of receivers. The rate falls from 19 GB/s to 13 as
   their streams fall from eight to four, and each set's shards come from few leavers. The roofline assumes that any machine can send any byte, over pairs with no limit.
-- **On the rig, a slow disk is sidelined before any of this applies.** Its member is emptied, looks well once it is idle, and is filled again while the leavers still wait for their proof. One run of `a51f215c` took 10 times its
-  roofline that way, and three of 0.6.0 took 2.3 to 5.3 times. That refill follows a change of members, so the wait of 30 s doesn't cover it.
+- **On the rig, a slow disk is sidelined before any of this applies,** and its member is emptied. That moves 1.17 times the bytes. Two runs of `a51f215c` took 7 and 10 times their roofline, and three of 0.6.0 took 2.3 to 5.3 times.
+  Both of ours [filled the member again too soon](bugs/emptied-member-is-refilled-before-the-proof.md). On the rig's links the leavers are the limit, and nothing changed.
+- **On 30 real machines,** with 60% of two machines' processors withheld, one run took 30.2 s with these rules and 34.7 without. It had other changes too, and went from 20 sets to 25.
 - **A new leader still forgets the speeds.** The map and its commands have no room for them in this format. It learns them again in 2 s, but only of members that are still receiving. So one that is elected when
   only slow receivers are left can't relieve them. At 96% of the bytes that cost nothing measurable.

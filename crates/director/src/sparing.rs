@@ -16,6 +16,10 @@ pub(crate) struct Sparing<'a> {
 }
 
 impl Sparing<'_> {
+    fn has_leavers(&self) -> bool {
+        self.planner.view.roster.members.values().any(|member| member.standing == Standing::Excluded)
+    }
+
     fn share_of(&self, member: MemberId, limit: Limit) -> u64 {
         limit.of(self.planner.view.map.members[&member].spec.capacity_bytes)
     }
@@ -25,8 +29,8 @@ impl Surroundings for Sparing<'_> {
     /// A drain waits for a member that is too slow to take its copies, or to be recalled.
     fn grace(&self, member: MemberId) -> Duration {
         let view = self.planner.view;
-        let has_leavers = view.roster.members.values().any(|other| other.standing == Standing::Excluded);
-        let least = view.settings.repair_grace / if has_leavers && !view.holds_moves() { 2 } else { 1 };
+        let least =
+            view.settings.repair_grace / if self.has_leavers() && !view.holds_moves() { 2 } else { 1 };
         grace(least, view.bytes_on(member))
     }
 
@@ -59,8 +63,9 @@ impl Surroundings for Sparing<'_> {
         shards.any(|it| !it.is_fully_replicated() || it.full_replicas().any(|member| it.is_leaving(member)))
     }
 
+    /// Drained leavers still need their proof, which would wait for any shard that began to move.
     fn is_at_rest(&self) -> bool {
-        self.planner.view.unfinished.is_empty() && !self.planner.view.holds_moves()
+        self.planner.view.unfinished.is_empty() && !self.planner.view.holds_moves() && !self.has_leavers()
     }
 
     fn is_receiving(&self, member: MemberId) -> bool {

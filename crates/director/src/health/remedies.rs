@@ -43,7 +43,7 @@ pub(crate) trait Surroundings {
     fn is_cramped(&self) -> bool;
     /// Whether a repair or a drain is under way.
     fn has_pressing_moves(&self) -> bool;
-    /// Whether nothing moves, and moves are allowed.
+    /// Whether nothing moves, moves are allowed, and no leaver is yet to retire.
     fn is_at_rest(&self) -> bool;
     fn is_receiving(&self, member: MemberId) -> bool;
     /// Whether the leavers' shards lack only sidelined members that have caught up, this one among them.

@@ -8,6 +8,7 @@ use ebb_protocol::control::{OVERDUE, Report};
 use ebb_protocol::{MemberId, ShardId};
 
 use crate::support::{Cluster, GIB, MIB, Timing, millis, seconds};
+use crate::whole_sets::assert_they_may_go;
 
 const SLOW: MemberId = MemberId(2);
 
@@ -245,6 +246,23 @@ fn trials_grow_rarer_hold_up_no_write_and_end_once_it_is_quick() {
     cluster.run_until(|cluster| !is_tried(cluster));
 
     timing(&mut cluster).disks.clear();
+    cluster.run_until(|cluster| serves(cluster, SLOW));
+    cluster.settle();
+    assert!(cluster.skew().0 < 1.2 && cluster.observe().blocked.is_empty());
+}
+
+#[test]
+fn an_emptied_survivor_is_tried_only_after_the_leavers_have_gone() {
+    let mut cluster = loaded(&[3; 5], 100 * MIB);
+    slow_disks(&mut cluster, [SLOW]);
+    let leavers = cluster.pick(&[1; 5]);
+    cluster.exclude(&leavers);
+    let is_named = |cluster: &Cluster| cluster.map.records().any(|record| record.names(SLOW));
+    cluster.run_until(|it| it.is_whole() && it.bytes_on(&leavers) == 0 && !is_named(it));
+    timing(&mut cluster).disks.clear();
+    watch(&mut cluster, seconds(60), |cluster| !is_named(cluster));
+
+    assert_they_may_go(&mut cluster, &leavers);
     cluster.run_until(|cluster| serves(cluster, SLOW));
     cluster.settle();
     assert!(cluster.skew().0 < 1.2 && cluster.observe().blocked.is_empty());
