@@ -112,5 +112,7 @@ Each row is one run, so this is little evidence about rare orders of events.
 | `a51f215c` | Two receivers' links | Three kills, two pauses and two power cuts of single hosts |
 | `a51f215c` | The same | Three cancels, each with a new shrink; three receivers left with 20 MiB to 3 GiB; a kill of the leader |
 | 0.6.0 to `679b6396` | A gateway's processors | An upgrade in mid-drain, and its rollback afterwards. The members changed over only after the shrink |
+| The same | Nothing | Under a `drainRate`: an upgrade with 398 MiB left, its rollback with 222, another upgrade with 83, and its rollback |
 
-A rollback with bytes still to move was not reached.
+Two more runs of the upgrade were stopped before their checks. In one the links were too slow to fetch the program, and in the other the script missed the rollback's end.
+No upgrade was tried while copies were moving away from a slow receiver.
