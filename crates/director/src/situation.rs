@@ -217,13 +217,14 @@ impl<'a> Situation<'a> {
         self.map.policy.paused && self.record.is_settled()
     }
 
-    /// Whether nothing is left to do until something changes.
+    /// Whether nothing is left to do until something changes. The end of a member's relief is such a change.
     pub fn is_at_rest(&self) -> bool {
+        let is_led_as_planned = self.active().map(|epoch| &epoch.primary) == self.home.first();
         self.record.is_settled()
             && self.record.copies.is_empty()
             && self.is_fully_replicated()
             && self.owed().next().is_none()
-            && self.active().map(|epoch| &epoch.primary) == self.home.first()
+            && (is_led_as_planned || self.home.first().is_some_and(|it| self.starvation.is_relieved(*it)))
     }
 }
 

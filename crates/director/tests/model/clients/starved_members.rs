@@ -2,7 +2,7 @@
 
 use ebb_protocol::MemberId;
 
-use crate::support::{Cluster, MIB, seconds};
+use crate::support::{Cluster, MIB, millis, seconds};
 
 const VICTIM: MemberId = MemberId(4);
 /// In milliseconds of each heartbeat, a member's event loop runs and waits for a core.
@@ -72,4 +72,20 @@ fn no_primary_moves_for_a_hiccup_for_busy_shards_or_on_a_shared_machine() {
         }
         assert_eq!(cluster.epoch_changes(), changes, "{own:?} beside {usual:?}");
     }
+}
+
+#[test]
+fn an_emptied_member_is_tried_and_filled_while_another_is_relieved() {
+    // Waits for a processor would excuse the slow disk.
+    let (mut cluster, slow) = (busy(separate(), [60, 0]), MemberId(7));
+    let serves = |cluster: &Cluster| cluster.epochs().any(|epoch| epoch.replica(slow).is_some());
+    give(&mut cluster, [VICTIM], STARVED);
+    cluster.run_for(seconds(5));
+    cluster.hardware.timing.get_or_insert_default().disks.insert(slow, millis(80));
+    cluster.run_for(seconds(25));
+    assert!(cluster.is_whole() && !serves(&cluster));
+    cluster.hardware.timing.get_or_insert_default().disks.clear();
+    cluster.run_for(seconds(90));
+    assert!(serves(&cluster));
+    assert_eq!(leads(&cluster, VICTIM), 0);
 }
