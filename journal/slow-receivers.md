@@ -75,7 +75,10 @@ These are of `a51f215c`, before any tuning on them, with four to eight seeds. Al
 | 30 to 10, slowed at 10% | 102.3 (161.6) | 99.5 (158.6) | 20; 21 | 1.003; 1.002 |
 
 The last two rows were failures. Noise opened five sets for nothing, which led to the reserve and to the 2 s. With those, that row takes 35.4 s and has 20 sets.
-In the last row the log said "a zone would be too uneven": with two members in a zone, what the slow one lacks puts the other over the zone's limit. That check no longer applies to a slow survivor.
+In the last row the log said "a zone would be too uneven": with two members in a zone, what the slow one lacks puts the other over the zone's limit. That check no longer applies to a slow survivor, and the row takes 76.7 s (82.0).
+
+At `0c46592e`, `--real` takes 32.1 s (35.2), with a tail of 3.2 s and 60 sets (65). With `--named` it takes 49.8 s (56.0) and ends with 94 sets, where it took 103.2 s (143.5) and 62.
+Named leavers leave no set to spare, so that is where slow machines cost the most sets.
 
 Members that end outside 50 to 130% are levelled, but not before 30 s after the last leaver has retired. So neither a proof nor `converged` waits for that.
 
@@ -92,7 +95,8 @@ Members that end outside 50 to 130% are levelled, but not before 30 s after the 
 - **The job takes twice its roofline of 16.0 s, against a target of 1.25.** Half of the receivers end at 26 s with or without slow machines, so the rest isn't a matter of receivers. The rate falls from 19 GB/s to 13 as
   their streams fall from eight to four, and each set's shards come from few leavers. The roofline assumes that any machine can send any byte, over pairs with no limit.
 - **On the rig, a slow disk is sidelined before any of this applies,** and its member is emptied. That moves 1.17 times the bytes. Two runs of `a51f215c` took 7 and 10 times their roofline, and three of 0.6.0 took 2.3 to 5.3 times.
-  Both of ours [filled the member again too soon](bugs/emptied-member-is-refilled-before-the-proof.md). On the rig's links the leavers are the limit, and nothing changed.
+  Both of ours [filled the member again too soon](bugs/emptied-member-is-refilled-before-the-proof.md). With that mended, three runs took 4.0, 5.0 and 7.2 times. In the traced one, the leavers' bytes had nearly all moved at 15 s.
+  The member's own replicas then moved until 30 s, while comparisons kept the survivors' disks at three quarters of their cap, and those ended at 35 s. On the rig's links the leavers are the limit, and nothing changed.
 - **On 30 real machines,** with 60% of two machines' processors withheld, one run took 30.2 s with these rules and 34.7 without. It had other changes too, and went from 20 sets to 25.
 - **A new leader still forgets the speeds.** The map and its commands have no room for them in this format. It learns them again in 2 s, but only of members that are still receiving. So one that is elected when
   only slow receivers are left can't relieve them. At 96% of the bytes that cost nothing measurable.

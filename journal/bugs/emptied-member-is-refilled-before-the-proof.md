@@ -9,7 +9,9 @@ at 4 MB/s. The shrink ended at 90 s, which was ten times its roofline.
 
 **Fix.** The cluster isn't at rest while a leaver is yet to retire. A member that the others can't do without still returns at once.
 
-**Cost.** While a drained leaver is held back, an emptied member stays empty though it may be cured. The rig wasn't run again.
+**Since then.** Three runs on the rig took 4.0, 5.0 and 7.2 times the roofline, at a load average of about 150. Only the first was traced, and it had no refill. [Emptying the member](../slow-receivers.md#what-stands-in-the-way) takes the time now.
+
+**Cost.** While a drained leaver is held back, an emptied member stays empty though it may be cured.
 A member that was down for long enough to be rebuilt elsewhere needs no trial, so it is still filled as soon as it returns.
 
 **Test.** `an_emptied_survivor_is_tried_only_after_the_leavers_have_gone`, in the director's model.
