@@ -75,7 +75,7 @@ def main() -> None:
         key=len,
     )
     start = min(when(entry["at"]) for entry in ledger)
-    end, deleted = shrink["seconds"], shrink["deletedAt"]
+    end, deleted = shrink["seconds"], shrink["deletedAt"] or shrink["seconds"]
     print(
         f"{end:.1f} s for {shrink['leastBytes'] / 1e9:.0f} GB; pods deleted at {deleted:.1f} s"
     )
