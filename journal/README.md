@@ -22,6 +22,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [The first second of a shrink](first-second-of-a-shrink.md)
 - [The course of a restart](course-of-a-restart.md)
 - [A rig for shrinks of real size](rig.md)
+- [Slow machines on the rig](slow-machines-on-the-rig.md)
 - [Real machines](real-machines.md)
 - [The benchmark on separate machines](machines-benchmark.md)
 - [Figures of the second release](second-release-figures.md). *Replaced by [The main job on the way to 0.6.0](main-job-figures.md)*
@@ -37,9 +38,12 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Reading back beside the drain](reading-back.md)
 - [Readings after a wait](readings-after-a-wait.md)
 - [Pacing by bytes](byte-pace.md)
+- [What a drain's rate waits for, and the pace of a slow machine](pace-of-a-slow-machine.md)
 - [Should a host's gateway steer its copies?](pace-and-gateways.md)
 - [Warming a copy](hot-keys.md)
 - [How a drain ends, and how long it says that will take](ending-a-drain.md)
+- [A receiver that slows in mid-drain](slow-receivers.md)
+- [When the leavers are the limit, and the last copies](when-leavers-are-the-limit.md)
 - [How many streams a receiver runs](streams-and-latency.md)
 - [A pace for each machine, and moving late copies](machine-pace.md). *Partly replaced by [Pacing by bytes](byte-pace.md)*
 - [Drain pacing](drain-pacing.md). *Replaced by [A pace for each machine, and moving late copies](machine-pace.md)*
@@ -152,6 +156,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [A gateway on each host](gateway.md). *Partly replaced by [One gateway for each client](one-gateway-a-client.md)*
 - [One gateway for each client](one-gateway-a-client.md). *Partly replaced by [Placing clients by load](placing-clients.md)*
 - [Placing clients by load](placing-clients.md)
+- [Hosts that can't keep up](hosts-that-cannot-keep-up.md)
 - [A gateway on the application's machine](local-gateways.md)
 - [The routes on separate machines](routes-on-separate-machines.md)
 - [Several nodes for redis-py, on one gateway](side-ports.md)
