@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows a run of the rig in steps of 1.5 s: what receivers, leavers and slowed hosts carried, and then the events.
 
-usage: timeline.py DIR, where DIR is what `ebb-measure rig --out` was given.
+usage: course.py DIR, where DIR is what `ebb-measure rig --out` was given.
 """
 
 import json

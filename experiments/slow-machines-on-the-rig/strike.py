@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Injects faults into a shrink on the rig until it converges, and then checks the replicas.
 
-usage: ebb-measure rig light-links --slow receiver --meanwhile 'python3 faults.py FAULT...'
+usage: ebb-measure rig light-links --slow receiver --meanwhile 'python3 strike.py FAULT...'
 
 Each FAULT is the name of a function in FAULTS. One is drawn every few seconds. `upgrade` needs the new program in $NEW.
 The script sees only the rig's own processes and disks, and the rig checks every answer and every acknowledged write.
