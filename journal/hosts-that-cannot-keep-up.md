@@ -10,7 +10,7 @@ Unless stated, each figure is one run on 32 cores at a load of 150 to 300, in a 
 
 ## Which signal
 
-`experiments/clients/signals.py` records the other signals while nobody is moved, and applies a rule to each. The cells count the addresses that it would move. The last row counts the product's own moves.
+`regressions/measures/signs_of_a_slow_gateway.py` records the other signals while nobody is moved, and applies a rule to each. The cells count the addresses that it would move. The last row counts the product's own moves.
 
 | Signal, for 3 s | One gateway is capped: 1 is right | One member: 0 | Every host: 0 | A flood: 0 | Verdict |
 | --- | --- | --- | --- | --- | --- |

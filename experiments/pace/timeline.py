@@ -40,7 +40,7 @@ STEPS = {
 
 
 def heartbeats(folder: str, name: str = "") -> list[dict]:
-    found = []
+    found: list[dict] = []
     for path in Path(folder).rglob("*"):
         for line in (
             path.read_text(errors="replace").splitlines()
