@@ -88,6 +88,6 @@ The first two columns are from before receivers were chosen by their recent spee
 | Seen by the benchmark | Its poll of 200 ms, and a round of pings |
 
 A folder goes only once the keepers have saved the request. But a destruction empties hosts, and emptied hosts stop being keepers. That takes two more records, one after the other, and each made the request unsaved again. An agent that
-asked just then was told no, moved its folder back, slept 250 ms and began again. Its question now waits for the saving, for a second at most. What it takes to get a yes is unchanged.
+asked just then was told no, moved its folder back, slept 250 ms and began again. Its question now waits for the saving, for a second at most. The roll call [must follow that wait](bugs/folder-goes-on-a-roll-call-from-before-a-wait.md).
 
-From the last pod's end to the last folder's, 15 members going to 9 took 0.32 and 0.53 s before, and 0.27 and 0.38 s after. Those are debug builds, alternated at a load average of 190, so they show little. No test covers it, since only its time changed.
+From the last pod's end to the last folder's, 15 members going to 9 took 0.32 and 0.53 s before, and 0.27 and 0.38 s after. Those are debug builds, alternated at a load average of 190, so they show little.

@@ -107,6 +107,21 @@ impl Service {
             Request::Report(ref report) => Some((report.host.clone(), report.applied, report.saved)),
             _ => None,
         };
+        if let Request::MayDelete { host, volume, .. } = &request {
+            // Each try has a roll call of its own, since a zone may drop while the keepers are waited for.
+            return self.ask_once_saved(host, *volume, || self.look_and_submit(request.clone())).await;
+        }
+        let (reply, _) = self.look_and_submit(request).await?;
+        if let Some((host, applied, saved)) = progress.filter(|_| !matches!(reply, Reply::Contested { .. })) {
+            let is_ours = applied.boot == self.feed.read().cursor().boot;
+            self.relay.note_users(&host, users);
+            self.relay.note_progress(host, if is_ours { applied.version } else { 0 }, saved);
+        }
+        Ok(reply)
+    }
+
+    /// Nothing may wait between a request's last look and its submission.
+    async fn look_and_submit(&self, request: Request) -> Result<(Reply, u64)> {
         let mut observed = Observations::new();
         let look = last_look(&self.feed.read().objects, &request);
         if let Some((cluster, evidence)) = look
@@ -114,17 +129,7 @@ impl Service {
         {
             observed.insert(cluster, Arc::unwrap_or_clone(observation));
         }
-        if let Request::MayDelete { host, volume, .. } = &request {
-            let ask = || self.writer.submit(request.clone(), observed.clone());
-            return self.ask_once_saved(host, *volume, ask).await;
-        }
-        let (reply, _) = self.writer.submit(request, observed).await?;
-        if let Some((host, applied, saved)) = progress.filter(|_| !matches!(reply, Reply::Contested { .. })) {
-            let is_ours = applied.boot == self.feed.read().cursor().boot;
-            self.relay.note_users(&host, users);
-            self.relay.note_progress(host, if is_ours { applied.version } else { 0 }, saved);
-        }
-        Ok(reply)
+        self.writer.submit(request, observed).await
     }
 
     /// After a restart, a command waits here until the hosts have shown whether the store is current.
