@@ -183,9 +183,13 @@ pub struct Window {
 }
 
 impl Window {
+    /// A queue longer than both this and the round trip makes no link fuller, and only delays clients.
+    const USEFUL_QUEUE: Duration = Duration::from_millis(4);
+
     /// The bytes that may be on their way, for all of a member's streams together.
     pub fn bytes(self, round_trip: Duration) -> f64 {
-        self.bytes_per_second * (round_trip + self.queue).as_secs_f64()
+        let queue = self.queue.min(Self::USEFUL_QUEUE.max(round_trip));
+        self.bytes_per_second * (round_trip + queue).as_secs_f64()
     }
 }
 

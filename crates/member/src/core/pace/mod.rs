@@ -31,8 +31,6 @@ const STEP_DOWN: f64 = 0.75;
 /// Latency may rise by this factor, or by `HARMLESS` if that is more.
 const TOLERATED_FACTOR: f64 = 1.5;
 const HARMLESS: Duration = Duration::from_millis(5);
-/// A longer queue makes no link fuller.
-const LONGEST_QUEUE: Duration = Duration::from_millis(20);
 /// Fewer requests say nothing about latency, so a window waits for more, up to `LONGEST_WINDOW`.
 const ENOUGH_REQUESTS: u64 = 10;
 const LONGEST_WINDOW: Duration = Duration::from_secs(1);
@@ -203,7 +201,7 @@ impl Pace {
         let [reads, writes] = [&self.hardware.reads, &self.hardware.writes]
             .map(|it| (!self.order.has_fixed_rate()).then(|| it.bytes_per_second(share)));
         // A request crosses several links.
-        let queue = LONGEST_QUEUE.min((tolerated(self.calm()) - self.calm()) / 3);
+        let queue = (tolerated(self.calm()) - self.calm()) / 3;
         let window = Window { bytes_per_second: self.rate_of_the_window(), queue };
         Allowance { disk: DiskRates { reads, writes }, window: Some(window) }
     }
