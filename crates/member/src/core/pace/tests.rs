@@ -161,6 +161,17 @@ fn the_bytes_on_their_way_make_a_queue_that_clients_tolerate() {
 }
 
 #[test]
+fn clients_that_were_slow_before_get_no_longer_queue_than_fills_the_link() {
+    let link = 300e6;
+    let mut machine = Machine::calm_at(120, link);
+    machine.run(|_| Some(120));
+    for (round_trip, expected) in [(2, 0.005..0.007), (60, 0.075..0.085)] {
+        let seconds = machine.allowance.window.unwrap().bytes(Duration::from_millis(round_trip)) / link;
+        assert!(expected.contains(&seconds), "{seconds} s at a round trip of {round_trip} ms");
+    }
+}
+
+#[test]
 fn nothing_is_held_back_without_clients() {
     let mut machine = Machine::calm_at(20, f64::MAX);
     machine.run(|_| None);
