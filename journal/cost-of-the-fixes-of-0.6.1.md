@@ -55,6 +55,15 @@ That is no cause of the time: in comparison 4, a run at 100% took 45.9 s and one
 
 No change was made for speed, so there is no gain to report. The trace shows nothing needless to take away, as [before](bytes-of-the-main-job.md#the-bytes).
 
+## With the changes for slow machines
+
+`f796b3ed` ran alternately with 0.6.0, after a warm-up of 20 s. Every promise held, and no request failed. Nothing differs by more than the runs of one build do.
+
+| | Shrink, s | Writes back, s | Write p99 before, ms | In the median 5 s | In the worst 5 s | Written, GB | Processor time, s |
+|---|---|---|---|---|---|---|---|
+| 0.6.0 | 62.9, 55.1, 56.7 | 1.7, 1.3, 1.3 | 90, 42, 42 | 348, 186, 346 | 2,425; 2,212; 725 | 25.8, 24.4, 24.7 | 1,081; 968; 940 |
+| `f796b3ed` | 58.6, 62.2, 46.8 | 1.5, 1.5, 1.6 | 42, 38, 586 | 261, 393, 391 | 643; 578; 1,262 | 24.9, 25.8, 22.2 | 1,045; 1,092; 825 |
+
 ## How to compare on this disk
 
 Compare the bytes and the processor time first. Three shrinks of each build can't show a change of under a fifth, however well they agree.

@@ -74,3 +74,17 @@ A real member refuses `hset`, `sadd` and `zadd`, and runs a removal from each. A
 - Slow holders would let the test of a lost watch pass for the wrong reason.
 - While a sweep logs uncommitted entries again, a full disk has less free than their flush would take: 1.7 MB for 2.1 MB in the test above. The room returns with the old segment.
 - We didn't try the proposals for the shim of Valkey's suite or for the withdrawn proposal.
+
+## The tests that changed with the work on slow machines
+
+A model that wrote none of them read each, and accepted all.
+
+| Test | Verdict |
+|---|---|
+| `with_nowhere_else_to_go_a_full_disk_holds_writes_until_there_is_room` | Stricter. It needs an unacknowledged `DEL`, and the log's line that writes wait |
+| `busy_client` | As strict towards Ebb. Nothing tests redis-rs's own reversal any more |
+| `two_admins_at_once` | As strict. In 70 random scales and applies, nothing that follows 0.6.0's manual was refused |
+| `new_leader_forgets_a_closed_window` | As strict, but it may pass without meeting the old bug if the leaver takes its shards back |
+| The model keeps a member's pace over a restart | Too kind for a reboot. The director's 305 tests pass either way |
+| The storage's tests of a shared full disk | Stricter overall, but none asserts any more that a small write passes while a large one waits |
+| The rig's test of its cgroups | Their exact number is no longer pinned. Each is still checked |
