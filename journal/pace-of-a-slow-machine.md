@@ -51,7 +51,7 @@ even with the old estimate, and their rate from 230 MB/s to 145. The 90 machines
 | Ignore all requests while any follower stands out | On one machine some follower nearly always would |
 | **Count the median gateway's time, and leave out the shards of a follower that takes twice the median one's** | A member's own link or processors slow all of its followers alike, so it still sees those |
 
-Only the last was built. A longer tail also raises the calm latency, so we limited the window's queue to 20 ms. On 90 machines that proved [five times too much](bugs/copies-queue-grows-with-slow-clients.md). The pace climbs by up to 20 points in a heartbeat while latency is as low as before the drain, where it used to climb by 5.
+Only the last was built, and [it was undone](bugs/pace-tolerates-too-much.md) with the quicker climb after the runs on 90 machines. A longer tail also raises the calm latency, so we limited the window's queue to 20 ms. On 90 machines that proved [five times too much](bugs/copies-queue-grows-with-slow-clients.md). The pace climbs by up to 20 points in a heartbeat while latency is as low as before the drain, where it used to climb by 5.
 
 ## A machine that can't keep up
 

@@ -16,7 +16,7 @@ from statistics import mean, median
 
 FIGURES = [
     "share",
-    "age",
+    "mean",
     "tail",
     "calm",
     "window",

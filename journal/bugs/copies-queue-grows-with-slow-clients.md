@@ -15,4 +15,4 @@ within 2%. The next run of 0.6.0 on the 90 machines had 36 ms too.
 **Fix.** The queue is at most 4 ms, or the round trip if that is longer, since a distant link needs that much to find its rate. It replaces the limit of 20 ms. We chose 4 because it gives 0.6.0's window on these machines, and an earlier run at 2 had taken a third longer. No other value was tried.
 [The runs](../slow-machines-at-full-size.md#90-machines) show what it gained.
 
-**Test.** `clients_that_were_slow_before_get_no_longer_queue_than_fills_the_link` got 22 ms without the fix. The pace and the leader still measure the tail differently.
+**Test.** `clients_that_were_slow_before_get_no_longer_queue_than_fills_the_link` got 22 ms without the fix. The pace and the leader [have since measured the tail alike](pace-tolerates-too-much.md).

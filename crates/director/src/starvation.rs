@@ -61,6 +61,10 @@ impl Starvation {
         self.starved_since.keys().copied()
     }
 
+    pub fn relieved(&self) -> impl Iterator<Item = MemberId> {
+        self.relieved_until.keys().copied()
+    }
+
     /// Whether others are to lead the member's shards.
     pub fn is_relieved(&self, member: MemberId) -> bool {
         self.relieved_until.contains_key(&member)

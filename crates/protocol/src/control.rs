@@ -137,9 +137,9 @@ pub struct Answered {
 }
 
 impl Answered {
-    /// A latency is capped at this before it is squared, so that a few requests held by a failover don't pass for a
-    /// tail of seconds. Longer ones shrink the deviation, so the cap must be well over any usual tail.
-    pub const LONGEST_SQUARED: Duration = Duration::from_secs(1);
+    /// Beyond this, a latency's square grows only in proportion. Otherwise a hiccup at one member would set the whole
+    /// cluster's calm latency, and the others would tolerate anything.
+    const LONGEST_SQUARED: Duration = Duration::from_millis(100);
 
     /// `square_micros` is the sum of each request's [`Answered::square_of`].
     pub fn new(requests: u64, micros: u64, square_micros: u128) -> Self {
@@ -147,7 +147,7 @@ impl Answered {
     }
 
     pub fn square_of(took: Duration) -> u128 {
-        took.min(Self::LONGEST_SQUARED).as_micros().pow(2)
+        took.min(Self::LONGEST_SQUARED).as_micros() * took.as_micros()
     }
 
     /// Adds what one member answered between two of its reports.
@@ -162,9 +162,9 @@ impl Answered {
     }
 
     /// About the 99th percentile: 2.5 standard deviations above the mean.
-    pub fn tail_micros(&self) -> f64 {
+    pub fn tail(&self) -> Duration {
         let variance = self.square_micros as f64 / self.requests as f64 - self.mean_micros().powi(2);
-        self.mean_micros() + 2.5 * variance.max(0.0).sqrt()
+        Duration::from_micros((self.mean_micros() + 2.5 * variance.max(0.0).sqrt()) as u64)
     }
 }
 

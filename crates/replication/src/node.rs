@@ -397,11 +397,6 @@ impl<S: Store, O: Operation> Node<S, O> {
         }
     }
 
-    /// The members of the shard's active epoch, as far as this member knows.
-    pub fn replicas(&self, shard: ShardId) -> impl Iterator<Item = MemberId> {
-        self.shards.all.get(&shard).into_iter().flat_map(|shard| shard.replicas())
-    }
-
     pub fn has_copy_to_free(&self, shard: ShardId) -> bool {
         self.shards.all.get(&shard).is_some_and(|it| it.has_copy_to_free(&self.local))
     }

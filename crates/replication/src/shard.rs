@@ -176,10 +176,6 @@ impl<O: Operation> Shard<O> {
         !self.held.is_empty() || !self.record.copies.is_empty()
     }
 
-    pub fn replicas(&self) -> impl Iterator<Item = MemberId> {
-        self.record.active.iter().flat_map(|active| &active.epoch.replicas).map(|replica| replica.member)
-    }
-
     /// Accepts `epoch` unless a later one is known, and gives up any role in earlier ones.
     fn promise<S: Store>(&mut self, local: &Local<S, O::Reply>, epoch: EpochNumber) -> bool {
         if epoch < self.promised.max(local.log(self.id).last().epoch) {

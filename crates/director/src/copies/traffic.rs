@@ -149,7 +149,7 @@ impl Traffic {
         if answered.requests >= ENOUGH_REQUESTS {
             self.clients_until = now + CLIENTS_GONE_AFTER;
             if now >= self.calm_from || self.calm.latency().is_zero() {
-                self.calm.note(Duration::from_micros(answered.tail_micros() as u64));
+                self.calm.note(answered.tail());
             }
         }
     }

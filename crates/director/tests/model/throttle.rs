@@ -71,6 +71,21 @@ fn a_shorter_wait_is_enough_if_the_machine_is_short_of_processors() {
 }
 
 #[test]
+fn a_shorter_wait_is_enough_for_as_long_as_others_lead_the_members_shards() {
+    let (mut cluster, [receiver, _]) = in_mid_drain(false);
+    let processors = cluster.members.keys().map(|member| (*member, [60, 0])).collect();
+    cluster.timing = Some(Timing { processors, ..Timing::default() });
+    for (waits_for_a_core, sync) in [(190, 0), (0, 0), (0, 1)] {
+        assert_eq!(caps(&cluster), BTreeMap::new());
+        let timing = cluster.timing.as_mut().unwrap();
+        timing.processors.insert(receiver, [50, waits_for_a_core]);
+        timing.disks.insert(receiver, millis(sync));
+        cluster.run_for(seconds(if waits_for_a_core > 0 { 4 } else { 2 }));
+    }
+    assert!(cluster.epochs().all(|it| it.primary != receiver) && caps(&cluster).contains_key(&receiver));
+}
+
+#[test]
 fn a_hiccup_slows_nothing() {
     let (mut cluster, [receiver, _]) = in_mid_drain(false);
     slow_down(&mut cluster, &[receiver]);

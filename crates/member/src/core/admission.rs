@@ -498,11 +498,7 @@ impl<C: Command> Admission<C> {
     ) {
         let Started { link, id, shard, may_write, arrived, arrival, queued, age, bytes, .. } =
             self.end(cookie);
-        let took = node.now().saturating_sub(arrived);
-        self.meter.note(shard, &outcome, may_write, took, age, bytes);
-        if let (Outcome::Done(Verdict::Done(_)), Some(shard), Some(_)) = (&outcome, shard, may_write) {
-            self.meter.timings.note(link, shard, age, took);
-        }
+        self.meter.note(shard, &outcome, may_write, node.now().saturating_sub(arrived), age, bytes);
         let verdict = match outcome {
             Outcome::Done(verdict) => verdict,
             Outcome::Moved { slot, .. } => {

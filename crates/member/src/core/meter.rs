@@ -9,8 +9,6 @@ use ebb_protocol::cost::Costs;
 use ebb_protocol::metrics::Requests;
 use ebb_protocol::operation::Outcome;
 
-use super::pace::Timings;
-
 #[derive(Default)]
 pub struct RequestMeter {
     requests: Requests,
@@ -19,7 +17,6 @@ pub struct RequestMeter {
     /// By shard, since they were last taken.
     recent: Vec<u32>,
     costs: Vec<Costs>,
-    pub(super) timings: Timings,
 }
 
 impl RequestMeter {

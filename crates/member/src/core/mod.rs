@@ -219,12 +219,7 @@ impl<S: MemberStore, C: Command> Core<S, C> {
         waits.load = Load { bytes: waits.load.bytes + load.bytes, throttle, ..load };
         let (surveys, answered) = (self.is_survey_due(), self.admission.meter.answered());
         let sizes = if surveys { self.changed_sizes() } else { Vec::new() };
-        let timings = std::mem::take(&mut self.admission.meter.timings);
-        self.pace.observe(
-            now,
-            timings.own_part(&waits, |shard| self.node.replicas(shard)),
-            waits.disk.mean(),
-        );
+        self.pace.observe(now, answered, waits.disk.mean());
         let read_back = self.removal.beat(self.node.store_mut(), now, self.pace.share(), surveys);
         let (copied_bytes, pace_percent) = (self.node.store().copied_bytes(), self.pace.percent());
         let commits = self.changed_commits();

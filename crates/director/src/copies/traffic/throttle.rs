@@ -111,8 +111,9 @@ fn machines_behind(view: View, calm: Duration) -> BTreeSet<IpAddr> {
     waits.sort_unstable_by_key(|(_, wait)| Reverse(*wait));
     let Some(&(_, usual)) = waits.get((waits.len() / BEHIND_ONE_IN).max(1)) else { return BTreeSet::new() };
     let limit = (usual * STANDS_OUT_BY).max(usual + HARMLESS).max(calm);
-    let starved =
-        BTreeSet::from_iter(view.starvation.starved().filter_map(|it| Copies::machine_of(view, it)));
+    // A relieved member leads nothing, so it may look sound, and it has no requests to set its own pace by.
+    let starved = view.starvation.starved().chain(view.starvation.relieved());
+    let starved = BTreeSet::from_iter(starved.filter_map(|it| Copies::machine_of(view, it)));
     let limit =
         |machine| if starved.contains(&machine) { usual.mul_f64(STARVED_STANDS_OUT_BY) } else { limit };
     waits.into_iter().filter(|(machine, wait)| *wait > limit(*machine)).map(|(machine, _)| machine).collect()

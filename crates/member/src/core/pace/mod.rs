@@ -9,23 +9,20 @@
 //! short, and stays under the rate at which the `disk` stalls. Without clients there are no limits.
 
 mod disk;
-mod latency;
 
 use std::fmt;
 use std::time::Duration;
 
 use ebb_protocol::Time;
-use ebb_protocol::control::HEARTBEAT_INTERVAL;
+use ebb_protocol::control::{Answered, HEARTBEAT_INTERVAL};
 use ebb_protocol::copy::{Calm, DiskRates, DiskUse, LEAST_PACE, PaceOrder, Window};
 use serde::{Deserialize, Serialize};
 
 use self::disk::DiskRate;
-use self::latency::Latency;
-pub(super) use self::latency::Timings;
 
 const FIRST: f64 = 0.5;
-/// A step up while latency is only just tolerated, and while it is as low as before the drain.
-const STEPS_UP: (f64, f64) = (0.05, 0.2);
+/// After a restart, clients work off a backlog that no member sees. A quicker climb would leave them no time for that.
+const STEP_UP: f64 = 0.05;
 /// The most that one window takes away.
 const STEP_DOWN: f64 = 0.75;
 /// Latency may rise by this factor, or by `HARMLESS` if that is more.
@@ -49,9 +46,8 @@ pub struct Pace {
     order: PaceOrder,
     share: f64,
     calm: Calm,
-    window_start: Time,
-    window: Latency,
-    last_window: Latency,
+    window_start: (Time, Answered),
+    last_window: Answered,
     /// `None` until the first heartbeat, since clients may be waiting for a member that has just started.
     clients_until: Option<Time>,
     steered_at: Time,
@@ -105,8 +101,7 @@ impl Default for Pace {
             share,
             calm,
             window_start,
-            window: Latency::default(),
-            last_window: Latency::default(),
+            last_window: Answered::default(),
             clients_until,
             steered_at,
             calm_sync,
@@ -145,14 +140,17 @@ impl Pace {
     }
 
     /// Due at each heartbeat. `sync` is what a sync took since the last, if there was one.
-    pub(super) fn observe(&mut self, now: Time, answered: Latency, sync: Option<Duration>) {
-        self.window.add(answered);
-        let (since, window) = (self.window_start, self.window);
+    ///
+    /// `answered` is what the heartbeat reports, since the leader's calm latency is the tail of those same sums.
+    pub(super) fn observe(&mut self, now: Time, answered: Answered, sync: Option<Duration>) {
+        let (since, before) = self.window_start;
+        let mut window = Answered::default();
+        window.add_between(before, answered);
         let has_enough = window.requests >= ENOUGH_REQUESTS;
         if now < since + if has_enough { HEARTBEAT_INTERVAL / 2 } else { LONGEST_WINDOW } {
             return;
         }
-        (self.window_start, self.window, self.last_window) = (now, Latency::default(), window);
+        (self.window_start, self.last_window) = ((now, answered), window);
         if has_enough {
             self.clients_until = Some(now + CLIENTS_GONE_AFTER);
         }
@@ -169,12 +167,7 @@ impl Pace {
             Some(latency) if latency > tolerated => {
                 self.share * tolerated.div_duration_f64(latency).sqrt().max(STEP_DOWN)
             }
-            _ => {
-                let room =
-                    (tolerated - latency.unwrap_or_default()).div_duration_f64(tolerated - self.calm());
-                let step = STEPS_UP.0 + (STEPS_UP.1 - STEPS_UP.0) * room.min(1.0);
-                self.share + step * (now - since).div_duration_f64(HEARTBEAT_INTERVAL)
-            }
+            _ => self.share + STEP_UP * (now - since).div_duration_f64(HEARTBEAT_INTERVAL),
         }
         .clamp(LEAST_PACE, 1.0);
     }
@@ -238,8 +231,9 @@ impl fmt::Display for Pace {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (share, Hardware { reads, writes, link_rate }) = (self.percent(), self.hardware);
         let (requests, calm) = (self.last_window.requests, self.calm().as_millis());
-        let [age, tail] = [self.last_window.age(), self.last_window.tail()].map(|it| it.as_secs_f64() * 1e3);
-        write!(f, "share={share} requests={requests} age={age:.1} tail={tail:.1} calm={calm}")?;
+        let (mean, tail) =
+            (self.last_window.mean_micros() / 1e3, self.last_window.tail().as_secs_f64() * 1e3);
+        write!(f, "share={share} requests={requests} mean={mean:.1} tail={tail:.1} calm={calm}")?;
         if let Some(cap) = self.order.bytes_per_second {
             write!(f, " cap={}", cap / 1_000_000)?;
         }

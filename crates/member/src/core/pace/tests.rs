@@ -1,6 +1,4 @@
 use ebb_protocol::copy::BulkUse;
-use ebb_protocol::waits::Waits;
-use ebb_protocol::{MemberId, ShardId};
 
 use super::*;
 
@@ -11,8 +9,7 @@ const DISK_SPEED: f64 = 800e6;
 struct Machine {
     pace: Pace,
     now: Time,
-    timings: Timings,
-    waits: Waits,
+    answered: Answered,
     allowance: Allowance,
     cap: f64,
     /// For each heartbeat, the ms for which the disk stalls at any rate.
@@ -28,10 +25,20 @@ struct Run {
     share: f64,
 }
 
+/// From counts of requests, each with the milliseconds that they took.
+fn answered(requests: &[(u64, u64)]) -> Answered {
+    let mut sum = Answered::default();
+    for &(count, millis) in requests {
+        let squares = u128::from(count) * Answered::square_of(Duration::from_millis(millis));
+        sum.add_between(Answered::default(), Answered::new(count, count * millis * 1000, squares));
+    }
+    sum
+}
+
 impl Machine {
     fn restarted(cap: f64) -> Self {
-        let (pace, now, timings, waits, allowance) = Default::default();
-        Self { pace, now, timings, waits, allowance, cap, hiccups: |_| [0; 2] }
+        let (pace, now, answered, allowance) = Default::default();
+        Self { pace, now, answered, allowance, cap, hiccups: |_| [0; 2] }
     }
 
     fn calm_at(millis: u64, cap: f64) -> Self {
@@ -47,12 +54,10 @@ impl Machine {
     }
 
     fn beat(&mut self, millis: Option<u64>, writes: BulkUse) {
-        let (took, requests) = (Duration::from_millis(millis.unwrap_or(0)), millis.map_or(0, |_| 100));
-        (0..requests).for_each(|request| self.timings.note(request % 10, ShardId(0), Duration::ZERO, took));
+        let requests = millis.map_or(0, |_| 100);
+        self.answered.add_between(Answered::default(), answered(&[(requests, millis.unwrap_or(0))]));
         self.now += HEARTBEAT_INTERVAL;
-        // Shard n has member n as a follower.
-        let replicas = |shard: ShardId| [MemberId(shard.0.into())].into_iter();
-        self.pace.observe(self.now, std::mem::take(&mut self.timings).own_part(&self.waits, replicas), None);
+        self.pace.observe(self.now, self.answered, None);
         let (syncs, longest_sync) = (requests as u32, writes.longest[0].max(Duration::from_millis(1)));
         self.allowance =
             self.pace.steer(self.now, DiskUse { writes, syncs, longest_sync, ..DiskUse::default() });
@@ -216,16 +221,12 @@ fn a_throttle_leaves_the_members_own_limits_in_force() {
     }
 }
 
-/// Besides 100 requests of 20 ms, each heartbeat has one for each of `more`: its gateway, its shard, and its ms at each.
-fn share_with(more: &[(u64, u16, u64, u64)], waits_for_followers: &[u64]) -> f64 {
-    let (mut machine, millis) = (Machine::calm_at(60, f64::MAX), Duration::from_millis);
-    for (follower, wait) in (0..).zip(waits_for_followers) {
-        machine.waits.followers.entry(MemberId(follower)).or_default().record(millis(*wait), 100);
-    }
+/// Besides 100 requests of 20 ms, each heartbeat has `more`.
+fn share_with(calm: Duration, more: &[(u64, u64)]) -> f64 {
+    let mut machine = Machine::restarted(f64::MAX);
+    machine.drain(calm.as_millis() as u64, None);
     for _ in 0..40 {
-        for &(link, shard, age, took) in more {
-            machine.timings.note(link, ShardId(shard), millis(age), millis(took));
-        }
+        machine.answered.add_between(Answered::default(), answered(more));
         machine.beat(Some(20), BulkUse::NONE);
     }
     machine.pace.share()
@@ -233,38 +234,32 @@ fn share_with(more: &[(u64, u16, u64, u64)], waits_for_followers: &[u64]) -> f64
 
 #[test]
 fn it_yields_when_a_tenth_of_the_requests_take_half_a_second() {
-    assert_eq!(share_with(&[(0, 0, 0, 500); 11], &[]), LEAST_PACE);
+    assert_eq!(share_with(Duration::from_millis(60), &[(11, 500)]), LEAST_PACE);
 }
 
 #[test]
 fn it_yields_when_a_few_requests_take_seconds() {
     for took in [1_000, 3_000, 30_000] {
-        assert_eq!(share_with(&[(0, 0, 0, took); 2], &[]), LEAST_PACE, "{took} ms");
+        assert_eq!(share_with(Duration::from_millis(60), &[(2, took)]), LEAST_PACE, "{took} ms");
     }
 }
 
 #[test]
-fn slow_gateways_lower_the_pace_only_if_most_are_slow() {
-    let slow_gateways = |count| Vec::from_iter((0..count).map(|link| (link, 0, 3_000, 20)));
-    assert_eq!(share_with(&slow_gateways(2).repeat(10), &[]), 1.0);
-    assert_eq!(share_with(&slow_gateways(6), &[]), LEAST_PACE);
+fn hiccups_elsewhere_before_the_drain_do_not_excuse_three_times_the_latency() {
+    let calm = answered(&[(998, 20), (2, 600)]).tail();
+    assert_eq!(share_with(calm, &[(1, 20)]), 1.0);
+    assert_eq!(share_with(calm, &[(900, 70)]), LEAST_PACE);
 }
 
 #[test]
-fn a_slow_follower_explains_only_the_waits_of_its_own_shards() {
-    assert_eq!(share_with(&[(0, 2, 0, 500); 30], &[10, 10, 400]), 1.0);
-    assert_eq!(share_with(&[(0, 2, 0, 100); 30], &[14, 14, 35]), 1.0);
-    assert_eq!(share_with(&[(0, 1, 0, 500); 30], &[10, 10, 400]), LEAST_PACE);
-    // The member's own link makes all its followers slow.
-    assert_eq!(share_with(&[(0, 2, 0, 500); 30], &[300, 300, 400]), LEAST_PACE);
-}
-
-#[test]
-fn it_is_back_at_its_full_pace_a_second_after_a_restarts_backlog() {
+fn it_leaves_clients_seconds_to_work_off_a_restarts_backlog() {
     let mut machine = Machine::restarted(f64::MAX);
     machine.drain(60, None);
     (0..3).for_each(|_| machine.beat(Some(700), BulkUse::NONE));
     assert_eq!(machine.pace.share(), LEAST_PACE);
-    (0..4).for_each(|_| machine.beat(Some(60), BulkUse::NONE));
-    assert_eq!(machine.pace.share(), 1.0);
+    let shares = Vec::from_iter((0..13).map(|_| {
+        machine.beat(Some(60), BulkUse::NONE);
+        machine.pace.share()
+    }));
+    assert!(shares[7] < 0.8 && shares[12] == 1.0, "{shares:?}");
 }
