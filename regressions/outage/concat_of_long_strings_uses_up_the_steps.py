@@ -3,7 +3,6 @@
 
 A script joins two strings of 5 KB, 10,000 times. 0.6.0 fits over 100,000 such joins. --control joins them with `..`.
 """
-# Expected to fail: the bug is open.
 
 from heavy import *
 

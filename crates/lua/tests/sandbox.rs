@@ -319,6 +319,17 @@ fn guards_take_none_of_a_scripts_steps() {
 }
 
 #[test]
+fn a_join_of_long_strings_takes_the_steps_of_a_short_one() {
+    let [short, long] = [1, 5000].map(|bytes| {
+        run(&format!(
+            "local t = {{('x'):rep({bytes}), ('y'):rep({bytes})}} local began = os.clock()
+            for i = 1, 100 do table.concat(t) end return (os.clock() - began) * 1e6 + 0.5"
+        ))
+    });
+    assert!(matches!(short, Ok(Reply::Integer(1..))) && short == long, "{short:?} and {long:?}");
+}
+
+#[test]
 fn errors_count_as_memory() {
     let name = "n".repeat(100_000);
     let source = format!("local {name} = string.rep for i = 1, 500 do pcall(function() {name}() end) end");

@@ -72,8 +72,8 @@ fn concat(call: &Call, original: &Function) -> Result<LuaString> {
                 None => error,
             }
         })?;
-        call.state.charge((from..=to).count() / ELEMENTS_IN_A_STEP)?;
-        call.state.charge_bytes(text.as_bytes().len()).map(|()| text)
+        // As with `..`, only the time limits the copying of bytes.
+        call.state.charge((from..=to).count() / ELEMENTS_IN_A_STEP).map(|()| text)
     };
     if last <= first.saturating_add(SLICE - 1) {
         return join(first, last);
@@ -82,6 +82,7 @@ fn concat(call: &Call, original: &Function) -> Result<LuaString> {
     for from in (first..=last).step_by(SLICE as usize) {
         let text = join(from, last.min(from.saturating_add(SLICE - 1)))?.as_bytes();
         let gap = separator.as_deref().filter(|_| from > first).unwrap_or_default();
+        call.state.charge_bytes(text.len())?;
         call.state.check_size(out.len() + gap.len() + text.len())?;
         out.extend_from_slice(gap);
         out.extend_from_slice(&text);
