@@ -31,7 +31,7 @@ impl World {
         match input {
             LinkInput::Request(forward, token) => {
                 // The read that misses may be any of a script's.
-                let (chance, reads) = if env.conditions.runs_scripts { (8.0 * COLD, 12) } else { (COLD, 2) };
+                let (chance, reads) = if env.conditions.runs_scripts { (8.0 * COLD, 24) } else { (COLD, 2) };
                 let (copy, is_cold) = (forward.id, env.chance(chance));
                 if is_cold {
                     let read = env.up_to(env.conditions.sync);

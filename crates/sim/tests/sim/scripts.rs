@@ -1,4 +1,4 @@
-//! Lua scripts that move money, under ordinary faults.
+//! Lua scripts that move money and change collections, under ordinary faults.
 
 use rayon::prelude::*;
 
