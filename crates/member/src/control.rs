@@ -187,5 +187,6 @@ fn heartbeat(member: &Member, meter: &mut LoadMeter) -> Report {
     core.store_mut().set_log_room(disk.room_for_a_log());
     member.backups.note_disk(&mut core, disk);
     core.sync_cycle().steer(member.now(), member.space.waiting_logs(), || meter.processors.take_used());
+    let disk = member.space.to_report(disk, core.store().borrowed_bytes());
     core.heartbeat(Measured { disk, load, has_leader: member.control.has_heard_within(COMMITS_LAG_AFTER) })
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ebb_protocol::ShardId;
-use ebb_protocol::capacity::{Account, DiskSpace, Purpose, Shortage};
+use ebb_protocol::capacity::{Account, DiskSpace, LOG_RESERVE_BYTES, Purpose, Shortage};
 use ebb_protocol::launch::MemberLaunch;
 use ebb_storage::{Claims, Owner, SpaceMeter};
 
@@ -13,6 +13,26 @@ pub struct Space {
     meter: SpaceMeter,
     owner: Owner,
     next_copy: AtomicU64,
+    reported: Mutex<Reported>,
+}
+
+/// The free space that the coordinators are told of. They keep room for a compaction, so one that is using that room
+/// must not make the disk look fuller.
+#[derive(Default)]
+struct Reported {
+    free: u64,
+    borrowed: u64,
+}
+
+impl Reported {
+    fn update(&mut self, free: u64, borrowed: u64) -> u64 {
+        // A table counts nowhere for a moment as it passes from a job to the store, and from there to its removal.
+        let returning = borrowed.max(std::mem::replace(&mut self.borrowed, borrowed));
+        // Below this the figure decides failovers.
+        let is_running_out = free < LOG_RESERVE_BYTES * 3 / 4;
+        self.free = if is_running_out { free } else { self.free.clamp(free, free.saturating_add(returning)) };
+        self.free
+    }
 }
 
 /// Room that is set aside for one copy. Dropping it gives the room back.
@@ -31,6 +51,7 @@ impl Space {
             ),
             owner: (launch.cluster, launch.member),
             next_copy: AtomicU64::new(0),
+            reported: Mutex::default(),
         })
     }
 
@@ -51,6 +72,12 @@ impl Space {
     pub fn measure(&self) -> DiskSpace {
         let account = self.account();
         self.meter.publish(self.owner, account.usage())
+    }
+
+    /// That measurement for the heartbeat itself, without the dip that the store's `borrowed` bytes have caused.
+    pub fn to_report(&self, disk: DiskSpace, borrowed: u64) -> DiskSpace {
+        let free = self.reported.lock().expect("a panic ends the process").update(disk.free, borrowed);
+        DiskSpace { free, ..disk }
     }
 
     /// As of the last measurement.
@@ -99,5 +126,21 @@ impl Drop for Reservation {
         let mut account = self.space.account();
         account.release(self.copy);
         self.space.meter.publish(self.space.owner, account.usage());
+    }
+}
+
+#[test]
+fn a_compaction_neither_lowers_nor_raises_the_reported_space_until_the_disk_runs_out() {
+    let mut reported = Reported::default();
+    for (free, borrowed, shown) in [
+        (300, 0, 300),
+        (200, 100, 300),
+        (140, 150, 290),
+        (140, 0, 290),
+        (280, 150, 290),
+        (400, 0, 400),
+        (90, 310, 90),
+    ] {
+        assert_eq!(reported.update(free << 20, borrowed << 20) >> 20, shown);
     }
 }

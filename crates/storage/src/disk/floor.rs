@@ -128,6 +128,13 @@ impl DiskStore {
         self.floor.claims = claims;
     }
 
+    /// The room that jobs have taken only until they have ended, and their inputs are gone.
+    pub fn borrowed_bytes(&self) -> u64 {
+        let volume = &self.table_cache.volume;
+        let replaced: u64 = self.replaced_tables.iter().map(|(_, table)| table.meta.bytes).sum();
+        volume.unfinished_bytes.load(Ordering::Relaxed) + replaced + volume.trash.bytes()
+    }
+
     /// `None` unless the disk is shared and nearly full.
     fn claims(&self) -> Option<&Claims> {
         let is_nearly_full = self.floor.room.free < NEARLY_FULL_RESERVES * self.limits.reserve_bytes;

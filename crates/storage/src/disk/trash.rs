@@ -30,6 +30,11 @@ impl Trash {
         self.queue.lock().unwrap().tolerated_bytes = Some(bytes);
     }
 
+    /// Of the files that wait, as far as they have been measured.
+    pub fn bytes(&self) -> u64 {
+        self.queue.lock().unwrap().bytes
+    }
+
     pub fn is_busy(&self) -> bool {
         self.queue.lock().unwrap().has_remover
     }
