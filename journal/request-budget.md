@@ -80,7 +80,4 @@ long as before.
 A run ends only at its next check. A union of four sets of 100,000 took 0.47 s of processor time, and four comparisons of 16 MB
 of zeros between two of Lua's hooks took 0.54 s, both in that build and on that machine.
 
-What a request reads from the disk is limited only once it has been read. A transaction on 60 cold values of 7 MB got its error
-after 1.8 s, but took a member to 495 MiB meanwhile. `cold_values_of_one_request_pass_memory` shows it. Rehearsing plain
-commands as sparingly as scripts wasn't built: a plain `EXISTS` of such values, which keeps none, had already reached 331 MiB. The
-store's readers need a limit on their bytes.
+What a request reads from the disk has [a quota of its own](bugs/cold-values-of-one-request-pass-memory.md).

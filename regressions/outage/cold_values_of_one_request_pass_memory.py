@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: a member reads all that a request names from the disk before it holds the request to 80 MiB.
 """A member stays within `cacheSize` plus 256 MiB (docs/capacity.md, Memory).
 
 One transaction reads 100 values of 7 MB that are in tables. It may get its replies or an error. With --control it reads five.

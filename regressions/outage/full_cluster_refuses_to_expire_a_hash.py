@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """On a full cluster "writes that shrink a value or leave its size alone, such as `LPOP` or `EXPIRE`" go on (docs/capacity.md).
 
 A hash has a field with a deadline. The disks fill, and the key is given a deadline. With --control no field has one. Needs root, for the mounts.

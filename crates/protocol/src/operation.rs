@@ -93,7 +93,8 @@ pub trait DedupRecords: Keys {
     /// The size of the values and tokens that the operation has written, with their keys. Deletions count for nothing.
     fn written_bytes(&self) -> usize;
     /// The part of that by which it has made values larger. One that shrinks doesn't make up for another.
-    fn growth(&mut self) -> Result<usize, ReadError>;
+    /// A key's deadline is no part of its size, so `deadline_bytes` says how much of a hash's head holds one.
+    fn growth(&mut self, deadline_bytes: fn(&Part) -> usize) -> Result<usize, ReadError>;
     /// See [`crate::store::Store::has_room`].
     fn has_room(&self, bytes: usize) -> bool;
     /// Takes back all that the operation has written to keys and tokens.

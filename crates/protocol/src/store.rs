@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -37,9 +38,34 @@ pub enum ReadError {
 /// A read that another thread makes. The store finds its result for as long as it is held, and dropping it calls it off.
 pub type PendingRead = Arc<dyn BackgroundRead>;
 
+/// The memory that one request's reads may take together. A clone is the same quota.
+#[derive(Clone, Default)]
+pub struct ReadQuota(Arc<AtomicUsize>);
+
+impl ReadQuota {
+    /// More than any reply's values.
+    pub const BYTES: usize = 80 << 20;
+    /// About what a read takes beside its result.
+    const OVERHEAD_BYTES: usize = 256;
+
+    /// Returns whether a result of this size may be kept.
+    pub fn take(&self, bytes: usize) -> bool {
+        self.0.fetch_add(bytes + Self::OVERHEAD_BYTES, Ordering::Relaxed);
+        !self.is_spent()
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.0.load(Ordering::Relaxed) > Self::BYTES
+    }
+}
+
 pub trait BackgroundRead: Send + Sync {
     /// Starts the read. The reads whose callers have waited longest go first.
     fn start(self: Arc<Self>, waiting_since: Time);
+    /// The same, but once the quota is spent the read may never be made, or end without a result.
+    fn start_within(self: Arc<Self>, waiting_since: Time, _quota: &ReadQuota) {
+        self.start(waiting_since);
+    }
     /// Its caller holds other results, which it can't use without this one.
     fn hurry(&self) {}
     /// The bytes of the values in its result.
@@ -259,6 +285,9 @@ pub trait Store {
         true
     }
 
+    /// While set, every lookup of a key in a file is left to other threads, even if the caches have it.
+    fn set_offloading(&mut self, _offloads: bool) {}
+
     /// Committed values of a full replica.
     fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, ReadError>;
     /// Like [`Self::value`], without the header.
@@ -291,6 +320,16 @@ pub trait Store {
     fn last_unreadable_entry(&self, shard: ShardId) -> u64;
     /// A full replica's rows up to about `max_bytes`, or up to its next hole. It fails if `from` is in one.
     fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, ReadError>;
+    /// The same for a caller that needs no row from the rank `end` on. The page may end there as if the shard did.
+    fn rows_before(
+        &mut self,
+        shard: ShardId,
+        from: &Place,
+        _end: u64,
+        max_bytes: usize,
+    ) -> Result<RowPage, ReadError> {
+        self.rows(shard, from, max_bytes)
+    }
     /// Starts or goes on mending a tree that has holes. Returns from where it needs another replica's rows, if it does.
     fn mend(&mut self, shard: ShardId) -> Option<Place>;
     /// Takes such rows, unless they are newer than the commit point. Rows that are older than the tree's files count

@@ -67,6 +67,11 @@ pub struct Span {
     pub last: i64,
 }
 
+impl Span {
+    /// Enough for all that precedes a collection's elements.
+    pub const HEAD: Self = Self { first: 0, last: 15 };
+}
+
 #[derive(Clone, Debug)]
 pub struct Part {
     /// The metadata of the whole value.

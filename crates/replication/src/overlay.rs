@@ -28,6 +28,11 @@ use crate::tokens::Tokens;
 use crate::uncommitted::Uncommitted;
 
 const NO_CLOCKS: &str = "the shard's primary can't read the clocks of its other replicas";
+/// Even a cached block takes about 10 µs to search. So a run looks up this many keys itself, and leaves the rest to the
+/// store's threads.
+const OWN_LOOKUPS: usize = 4096;
+/// A rehearsal leaves more to them, since its run may look a key up several times.
+const OWN_LOOKUPS_IN_A_REHEARSAL: usize = OWN_LOOKUPS / 4;
 
 #[derive(Default)]
 pub(crate) struct Overlay {
@@ -96,6 +101,7 @@ pub(crate) struct View<'a, S, R> {
     observed: u64,
     /// The bytes of all values that the request has read. Its reply may hold a copy of each, wherever they came from.
     bytes_read: usize,
+    lookups: usize,
     pub has_scanned: bool,
     /// Each key is looked up, but counts as absent, so that the operation goes on to its others. Nothing of it is kept.
     pub is_rehearsal: bool,
@@ -129,6 +135,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
             token_rows: BTreeMap::new(),
             observed: 0,
             bytes_read: 0,
+            lookups: 0,
             has_scanned: false,
             is_rehearsal: false,
             instant: None,
@@ -181,7 +188,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
             return Ok(value.as_ref().map(part));
         }
         if self.is_rehearsal {
-            let _ = stored(&mut self.local.store, self.shard, key);
+            let _ = self.ask_store(key, stored);
             return Ok(None);
         }
         let value = match self.overlay.keys.get(key) {
@@ -189,7 +196,7 @@ impl<'a, S: Store, R> View<'a, S, R> {
                 self.observed = self.observed.max(index);
                 value.map(part)
             }
-            None => stored(&mut self.local.store, self.shard, key)?,
+            None => self.ask_store(key, stored)?,
         };
         let deadline = value.as_ref().and_then(|value| header(value).deadline);
         self.found_deadline = deadline.or(self.found_deadline);
@@ -197,6 +204,15 @@ impl<'a, S: Store, R> View<'a, S, R> {
             Some(deadline) if self.has_passed(deadline)? => Ok(None),
             _ => Ok(value),
         }
+    }
+
+    fn ask_store<T>(&mut self, key: &[u8], stored: impl Fn(&mut S, ShardId, &[u8]) -> T) -> T {
+        let own = if self.is_rehearsal { OWN_LOOKUPS_IN_A_REHEARSAL } else { OWN_LOOKUPS };
+        self.lookups += 1;
+        self.local.store.set_offloading(self.lookups > own);
+        let found = stored(&mut self.local.store, self.shard, key);
+        self.local.store.set_offloading(false);
+        found
     }
 
     fn has_passed(&mut self, deadline: Deadline) -> Result<bool, ReadError> {
@@ -272,13 +288,16 @@ impl<S: Store, R> operation::DedupRecords for View<'_, S, R> {
         values.sum::<usize>() + self.token_bytes()
     }
 
-    fn growth(&mut self) -> Result<usize, ReadError> {
+    fn growth(&mut self, deadline_bytes: fn(&Part) -> usize) -> Result<usize, ReadError> {
+        let size = |head: Part| head.metadata.size - deadline_bytes(&head);
         let (writes, mut growth) = (std::mem::take(&mut self.writes), Ok(self.token_bytes()));
         for (key, value) in writes.pairs().filter_map(|(key, value)| Some((key, value.as_ref()?))) {
             // The loop goes on after a miss, so that all the old values are read at once.
-            let old = self.look_up_part(key, S::metadata, Value::metadata, |metadata| metadata.header);
-            let before = old.map(|old| old.map_or(0, |old| row_bytes(key, old.size)));
-            let more = before.map(|before| row_bytes(key, value.size()).saturating_sub(before));
+            let stored = |store: &mut S, shard, key: &[u8]| store.part(shard, key, Span::HEAD);
+            let old = self.look_up_part(key, stored, |old| old.part(Span::HEAD), |head| head.metadata.header);
+            let before = old.map(|old| old.map_or(0, |old| row_bytes(key, size(old))));
+            let more =
+                before.map(|before| row_bytes(key, size(value.part(Span::HEAD))).saturating_sub(before));
             growth = growth.and_then(|sum| Ok(sum + more?));
         }
         self.writes = writes;

@@ -37,7 +37,7 @@ const PASSES_PER_WINDOW: u32 = 4;
 /// The serving time is logged this often in a window, and at least once in the longest step.
 const STEPS_PER_WINDOW: u32 = 32;
 const LONGEST_STEP: Duration = Duration::from_secs(5);
-/// A page runs on into the slot's keys, and most slots have few tokens.
+/// Most slots have few tokens.
 const FIRST_PAGE_BYTES: usize = 4 << 10;
 const PAGE_BYTES: usize = 64 << 10;
 /// Half of a sweep's budget, so that a busy shard leaves some for the others.
@@ -209,11 +209,12 @@ impl Tokens {
             if !budget.is_left() {
                 break;
             }
-            swept_bytes += page_bytes;
-            let Ok(next) = self.sweep_page(store, &mut sweep, page_bytes, (window, now), &mut rows) else {
+            let Ok((next, bytes)) = self.sweep_page(store, &mut sweep, page_bytes, (window, now), &mut rows)
+            else {
                 break;
             };
-            budget.spend(page_bytes.div_ceil(BYTES_PER_READ));
+            swept_bytes += bytes;
+            budget.spend(bytes.div_ceil(BYTES_PER_READ));
             sweep.cursor = next.filter(|next| Token::ranks(slot).contains(next)).unwrap_or_else(|| {
                 self.due -= slot_length;
                 first_rank(slot + 1)
@@ -226,7 +227,7 @@ impl Tokens {
         rows
     }
 
-    /// Returns the rank to go on from, if there is one. It fails only if the page is pending.
+    /// Returns the rank to go on from, if there is one, and the bytes that the page has cost. It fails only if the page is pending.
     fn sweep_page(
         &self,
         store: &mut impl Store,
@@ -234,12 +235,13 @@ impl Tokens {
         page_bytes: usize,
         (window, now): (Duration, Time),
         rows: &mut Vec<Effect>,
-    ) -> Result<Option<u64>, ReadError> {
-        let Some(slot) = slot_of_rank(sweep.cursor) else { return Ok(None) };
-        let page = match store.rows(self.shard, &(sweep.cursor, Bytes::new()), page_bytes) {
+    ) -> Result<(Option<u64>, usize), ReadError> {
+        let Some(slot) = slot_of_rank(sweep.cursor) else { return Ok((None, page_bytes)) };
+        let from = (sweep.cursor, Bytes::new());
+        let page = match store.rows_before(self.shard, &from, Token::ranks(slot).end, page_bytes) {
             Err(ReadError::Damaged { .. }) => {
                 sweep.pass = Pass::HasTokens;
-                return Ok(None);
+                return Ok((None, page_bytes));
             }
             page => page?,
         };
@@ -249,6 +251,7 @@ impl Tokens {
             return self.sweep_page(store, sweep, 2 * page_bytes, (window, now), rows);
         }
         let latest = sweep.served + self.clock.at_most(now);
+        let bytes = page.rows.iter().map(|(_, value)| value.size()).fold(page_bytes, usize::max);
         for ((rank, key), value) in page.rows {
             let is_next = |token: &Token| {
                 (token.slot, token.rank()) == (slot, rank) && end.is_none_or(|end| rank < end)
@@ -263,7 +266,7 @@ impl Tokens {
                 }
             }
         }
-        Ok(end)
+        Ok((end, bytes))
     }
 
     fn end_pass(&self, sweep: &mut Sweep) {

@@ -31,7 +31,7 @@ use self::entries::Entries;
 pub use self::export::{commands_for, in_unix_time, maker_of};
 pub(crate) use self::list::List;
 pub(crate) use self::packed::{Head, LONGEST_HEAD};
-pub use self::packed::{MAX_COLLECTION_BYTES, fits};
+pub use self::packed::{MAX_COLLECTION_BYTES, deadline_bytes, fits};
 pub(crate) use self::sorted_set::SortedSet;
 pub(crate) use self::verbs::{COMMANDS, Verb};
 use crate::command::{Draft, Stop};

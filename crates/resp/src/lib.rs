@@ -37,7 +37,7 @@ use ebb_protocol::format::Features;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::users::Users;
 
-pub use collection::{MAX_COLLECTION_BYTES, commands_for, fits, in_unix_time, maker_of};
+pub use collection::{MAX_COLLECTION_BYTES, commands_for, deadline_bytes, fits, in_unix_time, maker_of};
 pub use command::Spending;
 pub use ebb_protocol::old_dedup::is_old_dedup_record;
 pub use glob::matches;

@@ -7,7 +7,7 @@
 //! Only its gateway knows whether a request is still awaited. So one that has waited for [`HOLD`] is given back before it
 //! costs a read, and comes again if it is. A write that needs no read keeps its place for its whole lifetime.
 //! One that is partway through many reads finds them again when it comes back, or it might never end. Nor does it
-//! come back with a new budget.
+//! come back with a new budget. One whose reads pass their quota loses them all, and begins again, once.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -17,7 +17,7 @@ use std::time::Duration;
 use ebb_gateway::wire::{Answer, CopyId, Forward, Verdict};
 use ebb_protocol::operation::{HOLD, Outcome, Serials};
 use ebb_protocol::slots::SLOTS;
-use ebb_protocol::store::{PendingRead, Taker};
+use ebb_protocol::store::{PendingRead, ReadQuota, Taker};
 use ebb_protocol::{ShardId, Time};
 use ebb_replication::{Cookie, Deferred, Node};
 use ebb_resp::Spending;
@@ -50,6 +50,10 @@ const FREE_MADE_BYTES: usize = 2 << 20;
 const LINK_BYTES: usize = 8 << 20;
 /// Links are many, so past this many in all of them no large request is read.
 const WAITING_BYTES: usize = 12 << 20;
+/// Writes may wait seconds for room on the disk, and reads and deletions may follow them on their links. So this many bytes
+/// of them count toward neither limit. Any more are given back after the next, if they keep a link from being read.
+const PARKED_BYTES: usize = 18 << 20;
+const LONGEST_BLOCKAGE: Duration = Duration::from_millis(100);
 /// The limit for all links' unsent answers. A link that is stuck with the largest reply leaves room for some values.
 const UNSENT_BYTES: usize = 88 << 20;
 /// A reply of this size needs none of that.
@@ -58,8 +62,6 @@ const FREE_REPLY_BYTES: usize = 256 << 10;
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
 /// This many reads are made side by side, and end together.
 const FEW_READS: usize = 16;
-/// A request that can't end with this much of earlier reads begins again, once. It is more than any reply's values.
-const KEPT_READ_BYTES: usize = 80 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 128;
 /// A batch starts at most this many requests, so that a long line doesn't hold up heartbeats.
 const STARTS_IN_A_BATCH: usize = 1024;
@@ -92,12 +94,15 @@ pub(super) struct Admission<C> {
     /// Each line once. The one that has waited longest for a start is first.
     turns: VecDeque<(LinkId, u16)>,
     starts_left: usize,
+    /// The part of each link's waiting bytes that is [parked](PARKED_BYTES).
+    parked_bytes: FxHashMap<LinkId, usize>,
     /// Of requests that were given back partway, by link and request.
     unfinished: FxHashMap<(LinkId, u64), Unfinished>,
 }
 
 struct Unfinished {
     reads: Vec<PendingRead>,
+    quota: ReadQuota,
     spending: Spending,
     kept_until: Time,
 }
@@ -114,6 +119,8 @@ struct Waiting<C> {
     reads: Vec<PendingRead>,
     /// What its earlier copies have read.
     earlier_reads: Vec<PendingRead>,
+    /// For both of those, once it has any.
+    quota: Option<ReadQuota>,
     /// The size of its reply, if there was no room for that.
     wanted_room: usize,
     /// What it would have logged, if there was no room for that.
@@ -142,6 +149,7 @@ struct Started {
     /// Kept only until it is known whether it is handed back at once.
     reads: Vec<PendingRead>,
     earlier_reads: Vec<PendingRead>,
+    quota: Option<ReadQuota>,
 }
 
 impl<C> Default for Admission<C> {
@@ -163,6 +171,7 @@ impl<C> Default for Admission<C> {
             lines,
             turns,
             starts_left,
+            parked_bytes: FxHashMap::default(),
             first_for_room: None,
             unsent_bytes: 0,
             unfinished: FxHashMap::default(),
@@ -194,15 +203,18 @@ impl<C: Command> Admission<C> {
             forward,
             reads: Vec::new(),
             earlier_reads: Vec::new(),
+            quota: None,
             wanted_room: 0,
             wanted_disk: 0,
             arrived,
             reads_from: arrived,
         };
-        if let Some(Unfinished { reads, spending, .. }) =
+        if let Some(Unfinished { reads, quota, spending, .. }) =
             self.unfinished.remove(&(link, request.forward.id.request))
         {
-            request.earlier_reads = reads;
+            // A run would use up its time only to find those that are still under way.
+            (request.earlier_reads, request.reads) = reads.into_iter().partition(|read| read.is_done());
+            request.quota = Some(quota);
             request.update_spending(|_| spending);
         }
         if !self.lines.contains_key(&(link, slot)) && self.may_start(node, link, &request) {
@@ -229,7 +241,8 @@ impl<C: Command> Admission<C> {
         } in node.take_deferred().into_iter().rev()
         {
             let started = self.end(cookie);
-            let Started { link, id, arrived, reads_from, age, reads: earlier, earlier_reads, .. } = started;
+            let Started { link, id, arrived, reads_from, age, reads: earlier, earlier_reads, quota, .. } =
+                started;
             let lacks_room = wanted_room.get() > 0;
             let mut request = Waiting {
                 forward: Forward {
@@ -241,26 +254,30 @@ impl<C: Command> Admission<C> {
                 },
                 reads: earlier,
                 earlier_reads,
+                quota,
                 // It keeps its turn while it reads its values again.
                 wanted_room: if lacks_room { wanted_room.get() } else { started.wanted_room },
                 wanted_disk: wanted_disk.get(),
                 arrived,
                 reads_from,
             };
-            let kept_bytes: usize = request.earlier_reads.iter().map(|read| read.held_bytes()).sum();
+            let holds_too_much = request.has_spent_quota();
             // If it waits for room, they take as much memory as its reply would.
             let drops_reads = lacks_room || request.wanted_disk > 0 && !self.may_keep_reads(&request);
-            if drops_reads || kept_bytes > KEPT_READ_BYTES {
-                (request.reads, request.earlier_reads) = Default::default();
+            if drops_reads || holds_too_much {
+                (request.reads, request.earlier_reads, request.quota) = Default::default();
             }
             if lacks_room || request.wanted_disk > 0 {
                 request.update_spending(Spending::forgiven);
-            } else if kept_bytes > KEPT_READ_BYTES {
+            } else if holds_too_much {
                 request.update_spending(Spending::restarted);
             }
             let Some(open) = self.links.get_mut(&link) else { continue };
             open.waiting_bytes += request.bytes();
-            request.wait_for(reads);
+            // Otherwise its next run finds what it lacks, if it may have one.
+            if !holds_too_much {
+                request.wait_for(reads);
+            }
             // A line that is having its turn may be empty.
             let turn = (link, stamp.slot);
             self.turns.extend((!self.lines.contains_key(&turn)).then_some(turn));
@@ -284,11 +301,17 @@ impl<C: Command> Admission<C> {
     }
 
     pub fn has_room_for(&self, link: LinkId) -> bool {
-        self.links.get(&link).is_none_or(|link| link.waiting_bytes.max(link.unsent_bytes) < LINK_BYTES)
+        self.links
+            .get(&link)
+            .is_none_or(|open| self.unparked_bytes(link, open).max(open.unsent_bytes) < LINK_BYTES)
+    }
+
+    fn unparked_bytes(&self, link: LinkId, open: &Link) -> usize {
+        open.waiting_bytes.saturating_sub(self.parked_bytes.get(&link).copied().unwrap_or(0))
     }
 
     pub fn has_room_for_large(&self) -> bool {
-        self.links.values().map(|link| link.waiting_bytes).sum::<usize>() < WAITING_BYTES
+        self.links.iter().map(|(link, open)| self.unparked_bytes(*link, open)).sum::<usize>() < WAITING_BYTES
     }
 
     pub fn note_unsent(&mut self, link: LinkId, bytes: usize) {
@@ -333,7 +356,7 @@ impl<C: Command> Admission<C> {
         self.starts_left == 0
     }
 
-    /// Returns whether it started any.
+    /// Returns whether any has stopped waiting.
     pub fn start_waiting<S: MemberStore>(
         &mut self,
         node: &mut Node<S, Forwarded<C>>,
@@ -370,7 +393,43 @@ impl<C: Command> Admission<C> {
             }
         }
         self.turns.extend(served);
-        self.starts_left < starts_before
+        self.park(node.now()) || self.starts_left < starts_before
+    }
+
+    /// Keeps the writes that wait for room on the disk out of their links' way. Returns whether it gave any back.
+    fn park(&mut self, now: Time) -> bool {
+        let firsts = self.turns.iter().filter_map(|turn| Some((self.lines[turn].front()?, *turn)));
+        let mut writes = Vec::from_iter(
+            firsts
+                .filter(|(first, _)| first.wanted_disk > 0)
+                .map(|(it, turn)| (it.began(), it.bytes(), it.arrived, turn, 0)),
+        );
+        writes.sort_unstable();
+        self.parked_bytes.clear();
+        let (mut left, answers) = (PARKED_BYTES, self.answers.len());
+        for (_, bytes, _, (link, _), parked) in &mut writes {
+            *parked = left.min(*bytes);
+            left -= *parked;
+            *self.parked_bytes.entry(*link).or_default() += *parked;
+        }
+        let mut has_room_for_large = writes.is_empty() || self.has_room_for_large();
+        for (_, bytes, arrived, turn @ (link, _), parked) in writes.into_iter().rev() {
+            // The line may have large requests behind a small one.
+            let is_in_the_way = (parked < bytes || self.lines[&turn].len() > 1)
+                && (!has_room_for_large || self.unparked_bytes(link, &self.links[&link]) >= LINK_BYTES);
+            if is_in_the_way && now >= arrived + LONGEST_BLOCKAGE {
+                let request = self.lines.get_mut(&turn).and_then(VecDeque::pop_front).expect("it is first");
+                self.links.get_mut(&link).expect("a line has a link").waiting_bytes -= bytes;
+                self.parked_bytes.entry(link).and_modify(|all| *all -= parked);
+                if self.lines[&turn].is_empty() {
+                    self.lines.remove(&turn);
+                    self.turns.retain(|other| *other != turn);
+                }
+                self.give_back(now, link, request, Duration::ZERO);
+                has_room_for_large = self.has_room_for_large();
+            }
+        }
+        self.answers.len() > answers
     }
 
     fn may_start<S: MemberStore>(
@@ -406,9 +465,9 @@ impl<C: Command> Admission<C> {
         let (bytes, arrived, awaits_disk) = (request.bytes(), request.arrived, request.awaits_disk());
         let reply_room = self.reply_room(&request);
         let reads_from = if request.awaits_room() { node.now() } else { request.reads_from };
-        let Forward { id, stamp, age_micros, operation: mut command, .. } = request.forward;
-        command.iter_mut().for_each(|command| command.seed(stamp.session.id ^ id.request));
-        let (may_write, queued) = (command.as_ref().map(C::may_write), node.now().saturating_sub(arrived));
+        let (stamp, may_write) =
+            (request.forward.stamp, request.forward.operation.as_ref().map(C::may_write));
+        let queued = node.now().saturating_sub(arrived);
         let arrival = stamp.turn.unwrap_or_default().serials.arrived;
         let shard = node.routing().shard_of(stamp.slot);
         let writes_to_full_shard =
@@ -421,22 +480,10 @@ impl<C: Command> Admission<C> {
             || is_plain_read && queued >= HOLD && request.wanted_room == 0
             || queued >= LONGEST_WAIT
         {
-            let (mut reads, latest) = (request.earlier_reads, request.reads);
-            if !reads.is_empty() || latest.len() > FEW_READS && !latest[0].is_queued() {
-                latest.iter().for_each(|read| read.hurry());
-                reads.extend(latest);
-                reads.sort_unstable_by_key(|read| Arc::as_ptr(read).addr());
-                reads.dedup_by(|one, other| Arc::ptr_eq(one, other));
-            }
-            let spending = command.as_ref().and_then(C::spending).map(Cell::get).unwrap_or_default();
-            if !reads.is_empty() || spending != Spending::default() {
-                self.unfinished.insert(
-                    (link, id.request),
-                    Unfinished { reads, spending, kept_until: node.now() + HOLD },
-                );
-            }
-            return self.give(link, id, arrival, shown_queue, Verdict::Late);
+            return self.give_back(node.now(), link, request, shown_queue);
         }
+        let Forward { id, stamp, age_micros, operation: mut command, .. } = request.forward;
+        command.iter_mut().for_each(|command| command.seed(stamp.session.id ^ id.request));
         let slot_room = shard.and_then(|shard| self.rooms.of_slot(shard, stamp.slot));
         if let (Some(room), Some(command)) = (&slot_room, &command)
             && command.is_blind_write()
@@ -466,6 +513,7 @@ impl<C: Command> Admission<C> {
         place.insert(Started {
             reads: request.reads,
             earlier_reads: request.earlier_reads,
+            quota: request.quota,
             link,
             id,
             shard,
@@ -488,6 +536,24 @@ impl<C: Command> Admission<C> {
         if let Some(started) = self.started.get_mut(cookie) {
             (started.reads, started.earlier_reads) = Default::default();
         }
+    }
+
+    fn give_back(&mut self, now: Time, link: LinkId, request: Waiting<C>, shown_queue: Duration) {
+        let Forward { id, stamp, operation, .. } = request.forward;
+        let (mut reads, latest) = (request.earlier_reads, request.reads);
+        if !reads.is_empty() || latest.len() > FEW_READS && !latest[0].is_queued() {
+            latest.iter().for_each(|read| read.hurry());
+            reads.extend(latest);
+            reads.sort_unstable_by_key(|read| Arc::as_ptr(read).addr());
+            reads.dedup_by(|one, other| Arc::ptr_eq(one, other));
+        }
+        let spending = operation.as_ref().and_then(C::spending).map(Cell::get).unwrap_or_default();
+        if !reads.is_empty() || spending != Spending::default() {
+            let quota = request.quota.filter(|_| !reads.is_empty()).unwrap_or_default();
+            self.unfinished
+                .insert((link, id.request), Unfinished { reads, quota, spending, kept_until: now + HOLD });
+        }
+        self.give(link, id, stamp.turn.unwrap_or_default().serials.arrived, shown_queue, Verdict::Late);
     }
 
     pub fn answer<S: MemberStore>(
@@ -543,7 +609,11 @@ impl<C: Command> Waiting<C> {
     }
 
     fn awaits_disk(&self) -> bool {
-        self.reads.iter().rev().any(|read| !read.is_done())
+        !self.has_spent_quota() && self.reads.iter().rev().any(|read| !read.is_done())
+    }
+
+    fn has_spent_quota(&self) -> bool {
+        self.quota.as_ref().is_some_and(ReadQuota::is_spent)
     }
 
     /// The oldest go first, so in an overload every read begins only just in time. It is given as long again to end.
@@ -553,7 +623,9 @@ impl<C: Command> Waiting<C> {
     }
 
     fn wait_for(&mut self, reads: Vec<PendingRead>) {
-        reads.iter().for_each(|read| read.clone().start(self.arrived));
+        for read in &reads {
+            read.clone().start_within(self.arrived, self.quota.get_or_insert_default());
+        }
         self.reads.extend(reads);
     }
 

@@ -249,7 +249,7 @@ impl<C: Command> Forwarded<C> {
     fn growth(&self, shard: &mut dyn DedupRecords) -> Result<usize, ReadError> {
         match &self.command {
             Some(command) if self.is_shard_full() && command.is_blind_write() => Ok(command.bytes()),
-            Some(_) if self.is_shard_full() => shard.growth(),
+            Some(_) if self.is_shard_full() => shard.growth(ebb_resp::deadline_bytes),
             _ => Ok(0),
         }
     }
@@ -342,7 +342,7 @@ mod tests {
     use ebb_protocol::operation::{Lifetime, Serials, Session, Turn};
     use ebb_protocol::store::KeyPage;
     use ebb_protocol::token::Token;
-    use ebb_protocol::value::Value;
+    use ebb_protocol::value::{Part, Value};
 
     use super::*;
 
@@ -405,7 +405,7 @@ mod tests {
             0
         }
 
-        fn growth(&mut self) -> Result<usize, ReadError> {
+        fn growth(&mut self, _: fn(&Part) -> usize) -> Result<usize, ReadError> {
             Ok(0)
         }
 

@@ -20,7 +20,7 @@ use std::convert::identity;
 
 use bytes::{BufMut, Bytes};
 use ebb_protocol::expiry::Deadline;
-use ebb_protocol::value::{Header, Value, ValueType};
+use ebb_protocol::value::{Header, Part, Value, ValueType};
 
 use super::{Collection, Field, Hash, List, Meter, Set, SortedSet, Word};
 
@@ -69,6 +69,14 @@ impl Head {
         };
         let is_sound = (1..=MAX_COLLECTION_BYTES / 2).contains(&length);
         is_sound.then_some(Self { length, has_field_deadlines: layout == WITH_TIMES, deadline })
+    }
+}
+
+/// The bytes by which the key's own deadline lengthens the value that has this head. Most values keep it in their header.
+pub fn deadline_bytes(head: &Part) -> usize {
+    match (head.metadata.header.value_type, &head.bytes[..]) {
+        (ValueType::Hash, [WITH_TIMES, _, _, _, _, 1, ..]) => size_of::<i64>(),
+        _ => 0,
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use ebb_protocol::Time;
-use ebb_protocol::store::BackgroundRead;
+use ebb_protocol::store::{BackgroundRead, ReadQuota};
 
 use super::volume::stop;
 
@@ -31,12 +31,14 @@ pub struct Readers {
 #[derive(Default)]
 struct Queue {
     /// By when their callers began to wait, and then in the order of arrival.
-    reads: BTreeMap<(Time, u64), Weak<Read>>,
+    reads: BTreeMap<(Time, u64), Queued>,
     arrivals: u64,
     threads: usize,
     idle_threads: usize,
     is_starting_one: bool,
 }
+
+type Queued = (Weak<Read>, Option<ReadQuota>);
 
 /// Gives a result and its size.
 type Work = Box<dyn FnOnce() -> (Box<dyn Any + Send>, usize) + Send>;
@@ -91,12 +93,17 @@ impl Readers {
 
     fn serve(self: &Arc<Self>) {
         self.queue.lock().unwrap().is_starting_one = false;
-        while let Some(read) = self.next() {
+        while let Some((read, quota)) = self.next() {
+            // Another caller that waits for the same read has queued it too.
+            if quota.as_ref().is_some_and(ReadQuota::is_spent) {
+                continue;
+            }
             let work = read.upgrade().and_then(|read| read.work.lock().unwrap().take());
             let Some(((result, bytes), read)) = work.map(|work| work()).zip(read.upgrade()) else { continue };
-            self.unused_bytes.fetch_add(bytes, Ordering::Relaxed);
-            *read.found.lock().unwrap() =
-                Some(Found { result, bytes, counted_in: self.unused_bytes.clone() });
+            *read.found.lock().unwrap() = quota.is_none_or(|quota| quota.take(bytes)).then(|| {
+                self.unused_bytes.fetch_add(bytes, Ordering::Relaxed);
+                Found { result, bytes, counted_in: self.unused_bytes.clone() }
+            });
             read.is_done.store(true, Ordering::Release);
             drop(read);
             (self.wake)();
@@ -106,7 +113,7 @@ impl Readers {
 
     fn holds_too_much(&self) -> bool {
         let is_next_hurried = || {
-            let next = self.queue.lock().unwrap().reads.values().next().and_then(Weak::upgrade);
+            let next = self.queue.lock().unwrap().reads.values().next().and_then(|(read, _)| read.upgrade());
             next.is_some_and(|read| read.is_hurried.load(Ordering::Relaxed))
         };
         let unused = self.unused_bytes.load(Ordering::Relaxed);
@@ -114,7 +121,7 @@ impl Readers {
     }
 
     /// A thread that gets `None` no longer counts.
-    fn next(self: &Arc<Self>) -> Option<Weak<Read>> {
+    fn next(self: &Arc<Self>) -> Option<Queued> {
         let mut queue = self.queue.lock().unwrap();
         queue.idle_threads += 1;
         let (mut queue, _) =
@@ -148,19 +155,27 @@ impl Read {
     pub fn free(&self) {
         *self.found.lock().unwrap() = None;
     }
-}
 
-impl BackgroundRead for Read {
-    fn start(self: Arc<Self>, waiting_since: Time) {
+    fn enqueue(self: Arc<Self>, waiting_since: Time, quota: Option<ReadQuota>) {
         let mut queue = self.readers.queue.lock().unwrap();
         queue.arrivals += 1;
         let place = (waiting_since, queue.arrivals);
-        queue.reads.insert(place, Arc::downgrade(&self));
+        queue.reads.insert(place, (Arc::downgrade(&self), quota));
         let has_idle_thread = queue.idle_threads > 0;
         self.readers.add_thread_if_needed(queue);
         if has_idle_thread {
             self.readers.has_work.notify_one();
         }
+    }
+}
+
+impl BackgroundRead for Read {
+    fn start(self: Arc<Self>, waiting_since: Time) {
+        self.enqueue(waiting_since, None);
+    }
+
+    fn start_within(self: Arc<Self>, waiting_since: Time, quota: &ReadQuota) {
+        self.enqueue(waiting_since, Some(quota.clone()));
     }
 
     fn hurry(&self) {

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use ebb_protocol::ShardId;
 use ebb_protocol::slots::rank_of;
-use ebb_protocol::store::{KeyPage, Layer, PendingRead, Place, ReadError, RowPage};
+use ebb_protocol::store::{BackgroundRead, KeyPage, Layer, PendingRead, Place, ReadError, RowPage};
 use ebb_protocol::value::{Metadata, Part, Span, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -45,6 +45,7 @@ type Key = (ShardId, u64, Question);
 pub struct Reads {
     readers: Arc<Readers>,
     pub blocks: bool,
+    pub offloads: bool,
     filed: HashMap<Key, Weak<Read>>,
     /// How many were left when the dropped ones were last cleared out.
     held: usize,
@@ -59,6 +60,7 @@ impl Reads {
         Self {
             readers: Readers::new(wake),
             blocks: true,
+            offloads: false,
             filed: HashMap::new(),
             held: 0,
             pending: Vec::new(),
@@ -77,15 +79,18 @@ impl Reads {
             return Ok(work().0);
         }
         if let Some(read) = self.filed.get(&key).and_then(Weak::upgrade) {
-            let Some(result) = read.result() else {
+            if !read.is_done() {
                 self.pending.push(read);
                 return Err(ReadError::Pending);
-            };
-            // Nobody needs the same entries twice, and names may leave the kernel's cache.
-            if matches!(key.2, Question::Entries(..) | Question::Names) {
-                self.forget(&key);
             }
-            return Ok(result);
+            // A read that has passed its quota has no result, and is made again.
+            if let Some(result) = read.result() {
+                // Nobody needs the same entries twice, and names may leave the kernel's cache.
+                if matches!(key.2, Question::Entries(..) | Question::Names) {
+                    self.forget(&key);
+                }
+                return Ok(result);
+            }
         }
         if self.filed.len() > 2 * self.held {
             self.filed.retain(|_, read| read.strong_count() > 0);
@@ -190,7 +195,7 @@ impl DiskStore {
             }
             let (wanted, mut tables) = (TableKey::new(rank, key), tree.tables_for(rank));
             while let Some(table) = tables.next() {
-                match table.get_cached(&wanted) {
+                match (!reads.offloads).then(|| table.get_cached(&wanted)).flatten() {
                     Some(None) => continue,
                     Some(Some(value)) => {
                         reads.cache_hits += 1;
@@ -240,9 +245,10 @@ impl DiskStore {
         &mut self,
         shard: ShardId,
         from: &Place,
+        end: u64,
         max_bytes: usize,
     ) -> Result<RowPage, ReadError> {
-        let end = self.sharding.ranks(shard).end;
+        let end = self.sharding.ranks(shard).end.min(end);
         self.read(shard, |tree, reads| {
             if tree.runs.is_empty() {
                 return Ok(tree.rows(from, end, max_bytes));

@@ -189,6 +189,10 @@ impl Store for DiskStore {
         std::mem::replace(&mut self.reads.blocks, blocks)
     }
 
+    fn set_offloading(&mut self, offloads: bool) {
+        self.reads.offloads = offloads;
+    }
+
     fn value(&mut self, shard: ShardId, key: &[u8]) -> Result<Option<Value>, ReadError> {
         self.note_read(shard, key);
         self.look_up(shard, rank_of(key), key)
@@ -230,7 +234,17 @@ impl Store for DiskStore {
     }
 
     fn rows(&mut self, shard: ShardId, from: &Place, max_bytes: usize) -> Result<RowPage, ReadError> {
-        self.read_rows(shard, from, max_bytes)
+        self.read_rows(shard, from, u64::MAX, max_bytes)
+    }
+
+    fn rows_before(
+        &mut self,
+        shard: ShardId,
+        from: &Place,
+        end: u64,
+        max_bytes: usize,
+    ) -> Result<RowPage, ReadError> {
+        self.read_rows(shard, from, end, max_bytes)
     }
 
     fn mend(&mut self, shard: ShardId) -> Option<Place> {

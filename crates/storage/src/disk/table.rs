@@ -8,6 +8,7 @@
 mod blocks;
 mod footer;
 pub mod label;
+mod large_reads;
 mod meta;
 mod parity;
 mod preload;
@@ -37,6 +38,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use self::blocks::BlockReader;
 use self::footer::Tail;
+use self::large_reads::LargeReads;
 pub use self::meta::{BadTable, Fault, TableMeta};
 use self::unindexed::Blocks;
 pub use self::writer::TableWriter;
@@ -71,6 +73,7 @@ pub struct TableCache {
     open: OpenTables,
     /// The files of open tables.
     files: Arc<DescriptorTable>,
+    large_reads: LargeReads,
     table_bytes: u64,
     features: Features,
 }
@@ -83,6 +86,7 @@ impl TableCache {
             blocks,
             open: open_tables::new(),
             files: Arc::new(DescriptorTable::new(open_tables::most())),
+            large_reads: LargeReads::default(),
             table_bytes,
             features,
         }
@@ -209,13 +213,23 @@ impl Table {
     }
 
     pub fn rows_from(&self, rank: u64, key: &[u8]) -> impl Iterator<Item = Result<Row, BadTable>> + use<'_> {
+        self.rows_before(rank, key, u64::MAX)
+    }
+
+    /// The rows may stop at any rank from `end` on.
+    pub fn rows_before(
+        &self,
+        rank: u64,
+        key: &[u8],
+        end: u64,
+    ) -> impl Iterator<Item = Result<Row, BadTable>> + use<'_> {
         let (walked, mut from) = (self.walked(), ranked(rank, key));
         if let Some(((rank, key), _)) = walked.as_ref().and_then(|blocks| blocks.last()) {
             from = from.max(ranked(*rank, key));
         }
         let first = walked.map(|blocks| self.walked_rows(blocks, (rank, Bytes::copy_from_slice(key))));
         let reader = self.opened().map(|open| BlockReader { table: self, open, may_wait: true });
-        let rest = self.rows(reader.map(|reader| reader.items_from(from)));
+        let rest = self.rows(reader.map(|reader| reader.items_from(from, end)));
         first.into_iter().flatten().chain(rest)
     }
 

@@ -131,7 +131,14 @@ impl Run {
     }
 
     pub fn rows_from<'a>(&'a self, rank: u64, key: &'a [u8]) -> Rows<'a> {
-        Box::new(self.tables_from(rank).iter().flat_map(move |table| table.rows_from(rank, key)))
+        self.rows_before(rank, key, u64::MAX)
+    }
+
+    /// Rows from the rank `end` on may be left out.
+    fn rows_before<'a>(&'a self, rank: u64, key: &'a [u8], end: u64) -> Rows<'a> {
+        let tables = self.tables_from(rank);
+        let count = 1 + tables[1..].partition_point(|table| table.meta.first_rank < end);
+        Box::new(tables[..count].iter().flat_map(move |table| table.rows_before(rank, key, end)))
     }
 
     /// The first is the one that could hold `rank`.
@@ -210,17 +217,22 @@ impl Tree {
     }
 
     pub fn scan(&self, Range { start: rank, end }: Range<u64>, limit: usize) -> Result<KeyPage, BadTable> {
-        memtable::page(self.rows_from(rank, &[]), end, limit)
+        memtable::page(self.rows_before(rank, &[], end), end, limit)
     }
 
     pub fn rows(&self, from: &Place, end: u64, max_bytes: usize) -> Result<RowPage, BadTable> {
-        memtable::row_page(self.rows_from(from.0, &from.1), (self.applied, from), end, max_bytes)
+        memtable::row_page(self.rows_before(from.0, &from.1, end), (self.applied, from), end, max_bytes)
     }
 
     /// Memtables give all their rows of that rank.
-    fn rows_from<'a>(&'a self, rank: u64, key: &'a [u8]) -> impl Iterator<Item = Result<Row, BadTable>> {
+    fn rows_before<'a>(
+        &'a self,
+        rank: u64,
+        key: &'a [u8],
+        end: u64,
+    ) -> impl Iterator<Item = Result<Row, BadTable>> {
         newest_rows_of_runs(memtable_rows(&self.memtables, rank), &self.runs, move |run| {
-            run.rows_from(rank, key)
+            run.rows_before(rank, key, end)
         })
     }
 

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use ebb_protocol::sharding::Sharding;
-use ebb_protocol::store::{PendingRead, ReadError, Store};
+use ebb_protocol::slots::rank_of;
+use ebb_protocol::store::{PendingRead, ReadError, ReadQuota, Store};
 use ebb_protocol::{ShardId, Time};
 use ebb_storage::{DiskStore, Options};
 
@@ -75,7 +76,7 @@ fn keys_rows_and_entries_come_out_whole_with_memory_laid_over_the_files() {
         from = page.next;
     }
     let mut expected = Vec::from_iter((100..320).map(key));
-    expected.sort_by_key(|key| ebb_protocol::slots::rank_of(key));
+    expected.sort_by_key(|key| rank_of(key));
     assert!(keys == expected && values == expected);
     let first = insist(&mut running, |store| store.entries(SHARD, 1, 1));
     assert_eq!(first, [put(at(1, 1), key(0), Some(key(0)))]);
@@ -102,6 +103,67 @@ fn pages_that_were_read_before_a_split_end_with_their_shard() {
     let rows = insist(&mut running, |store| store.rows(shard, &start, 1 << 20)).rows;
     assert!(!rows.is_empty() && rows.iter().all(|((rank, _), _)| ranks.contains(rank)));
     assert_eq!((keys.keys.len(), keys.next_rank), (rows.len(), None));
+}
+
+#[test]
+fn reads_keep_no_more_than_their_quota_and_the_rest_can_be_made_again() {
+    let home = Home::new();
+    let mut running =
+        Running::open(Options { cache_bytes: 0, ..home.options() }, Default::default()).unwrap();
+    let value = |key: u8| Bytes::from(noise(key.into(), 300_000));
+    (0..40).for_each(|key| _ = write(&mut running, vec![key], Some(value(key))));
+    running.flush(SHARD, 40);
+    running.store.read_in_background();
+    (0..40).for_each(|key| assert_eq!(running.store.get(SHARD, &[key]), Err(ReadError::Pending)));
+    let (reads, quota) = (running.store.take_pending_reads(), ReadQuota::default());
+    quota.take(ReadQuota::BYTES - 1_000_000);
+    reads.iter().for_each(|read| read.clone().start_within(Time::ZERO, &quota));
+    running.eventually(|| quota.is_spent());
+    assert!(reads.iter().map(|read| read.held_bytes()).sum::<usize>() <= 1_000_000);
+    (0..40)
+        .for_each(|key| assert!(insist(&mut running, |store| store.get(SHARD, &[key])) == Some(value(key))));
+}
+
+#[test]
+fn an_offloaded_lookup_searches_no_table_even_if_that_is_cached() {
+    let home = Home::new();
+    let mut running = home.open(Default::default());
+    write(&mut running, "old", Some("value".into()));
+    running.flush(SHARD, 1);
+    write(&mut running, "new", Some("value".into()));
+    let found = Ok(Some("value".into()));
+    assert_eq!(running.store.get(SHARD, b"old"), found);
+    running.store.read_in_background();
+    running.store.set_offloading(true);
+    assert_eq!(running.store.get(SHARD, b"new"), found);
+    assert_eq!(running.store.get(SHARD, b"old"), Err(ReadError::Pending));
+    let _held = finish_reads(&mut running);
+    assert_eq!(running.store.get(SHARD, b"old"), found);
+}
+
+#[test]
+fn a_page_reads_no_large_value_past_its_end_and_every_row_before_it() {
+    let bytes_read = || {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse::<usize>().unwrap()
+    };
+    let mut keys = ["a", "b", "c"];
+    keys.sort_by_key(|key| rank_of(key.as_bytes()));
+    for large in [noise(1, 8 << 20), vec![0; 8 << 20]].map(Bytes::from) {
+        let home = Home::new();
+        let mut running = home.open(Default::default());
+        for (key, value) in keys.into_iter().zip(["small".into(), large, "small".into()]) {
+            write(&mut running, key, Some(value));
+        }
+        running.flush(SHARD, 3);
+        assert_eq!(running.store.get(SHARD, keys[0].as_bytes()), Ok(Some("small".into())));
+        let (end, before) = (rank_of(keys[1].as_bytes()), bytes_read());
+        let mut count =
+            |end| running.store.rows_before(SHARD, &(0, Bytes::new()), end, 99 << 20).unwrap().rows.len();
+        assert_eq!(count(end), 1);
+        assert!(bytes_read() - before < 16 << 10);
+        assert_eq!(count(end + 1), 2);
+    }
 }
 
 #[test]

@@ -171,6 +171,18 @@ fn a_full_shard_refuses_to_add_to_a_hash_or_a_set_and_removes_from_each() {
 }
 
 #[test]
+fn a_full_shard_gives_a_deadline_to_a_hash_whose_fields_have_some_and_makes_no_room_by_that() {
+    let mut cluster = Cluster::new();
+    cluster.pass(1000);
+    assert_eq!(cluster.ask(script("hset key a 1 b 2; hexpire key 999 fields 1 a")), done());
+    cluster.set_room(Room::None);
+    assert_eq!(cluster.ask(script("expire key 99")), done());
+    for grows in ["hset key b 22", "persist key; hset key b 22"] {
+        assert_eq!(cluster.ask(script(grows)), [Verdict::NoRoom], "{grows}");
+    }
+}
+
+#[test]
 fn a_slot_of_an_outsized_shard_is_charged_what_it_adds() {
     let mut cluster = Cluster::new();
     cluster.ask(set("{k}", 30 << 10));
@@ -206,6 +218,19 @@ fn a_primary_with_no_room_holds_a_pop_and_runs_deletions_and_reads() {
     assert_eq!(cluster.ask(Request::get("key".into())), [Verdict::Done("$-1\r\n".into())]);
     cluster.members[0].store_mut().lacks_room_for.clear();
     assert_eq!(cluster.run(), done());
+}
+
+#[test]
+fn large_writes_that_wait_for_room_leave_their_link_open_and_the_oldest_keep_their_places() {
+    let mut cluster = Cluster::new();
+    cluster.members[0].store_mut().lacks_room_for = vec![Taker::Primary];
+    for (key, given_back) in [("a", 0), ("b", 0), ("c", 0), ("d", 1), ("e", 1)] {
+        cluster.send(set(key, 8 << 20));
+        assert_eq!(cluster.pass(150), vec![Verdict::Late; given_back], "{key}");
+        assert!(cluster.members[0].has_room_for(1) && cluster.members[0].has_room_for_large(), "{key}");
+    }
+    cluster.members[0].store_mut().lacks_room_for.clear();
+    assert_eq!(cluster.pass(150), vec![Verdict::Done("+OK\r\n".into()); 3]);
 }
 
 #[test]

@@ -11,10 +11,11 @@ use std::sync::Arc;
 
 use ebb_protocol::hashed;
 use itertools::Itertools;
-use lsm_tree::table::block::BlockType;
+use lsm_tree::coding::Decode;
 use lsm_tree::table::block::decoder::ParsedItem;
+use lsm_tree::table::block::{BlockType, Header};
 use lsm_tree::table::filter::block::FilterBlock;
-use lsm_tree::table::{Block, BlockHandle, DataBlock, IndexBlock};
+use lsm_tree::table::{Block, BlockHandle, DataBlock, IndexBlock, KeyedBlockHandle};
 use lsm_tree::{Checksum, CompressionType, InternalValue, SeqNo};
 
 use super::{Table, TableKey, detach_item, to_io};
@@ -23,6 +24,10 @@ use crate::disk::open_tables::OpenTable;
 
 /// Even checking and unpacking a larger one would hold up a caller that can't wait.
 const LARGEST_BLOCK_BYTES: u32 = 256 << 10;
+/// A block of rows that is larger than this when unpacked has one large value, and nothing else.
+const LARGEST_SHARED_BLOCK_BYTES: u32 = 256 << 10;
+/// LZ4 packs no block to a smaller part of its size.
+const BEST_PACKING: u32 = 256;
 
 pub(super) struct BlockReader<'a> {
     pub table: &'a Table,
@@ -64,14 +69,24 @@ impl<'a> BlockReader<'a> {
         FilterBlock::new(self.block(handle, BlockType::Filter)?).maybe_contains_hash(key.hash).map_err(to_io)
     }
 
-    /// Each block's items, from a key on. They don't keep the block in memory.
-    pub fn items_from(self, key: Vec<u8>) -> impl Iterator<Item = io::Result<Vec<InternalValue>>> + use<'a> {
+    /// Each block's items, from a key on. They don't keep the block in memory. They stop at a large value from the rank
+    /// `end` on, which isn't read.
+    pub fn items_from(
+        self,
+        key: Vec<u8>,
+        end: u64,
+    ) -> impl Iterator<Item = io::Result<Vec<InternalValue>>> + use<'a> {
         let (regions, mut unread) = (&self.open.table.regions, Vec::new());
-        // The blocks that are still to be read, the next one last, each with how many indexes lie between it and the rows.
-        unread.push((regions.tli, 1 + usize::from(regions.index.is_some())));
+        // The blocks that are still to be read, the next one last, each with how many indexes lie between it and the rows,
+        // and whether its last row is past the end.
+        unread.push((regions.tli, 1 + usize::from(regions.index.is_some()), false));
         let mut read = move || loop {
-            let Some((handle, depth)) = unread.pop() else { return Ok(None) };
+            let Some((handle, depth, passes_end)) = unread.pop() else { return Ok(None) };
             if depth == 0 {
+                if passes_end && self.has_one_large_value(handle) {
+                    unread.clear();
+                    return Ok(None);
+                }
                 let rows = DataBlock::new(self.block(handle, BlockType::Data)?);
                 let mut items = rows.iter();
                 items.seek(&key);
@@ -79,10 +94,26 @@ impl<'a> BlockReader<'a> {
             }
             let index = IndexBlock::new(self.block(handle, BlockType::Index)?);
             check(&index.inner);
-            unread
-                .extend(handles_from(&index, &key).collect_vec().into_iter().rev().map(|it| (it, depth - 1)));
+            let next =
+                |it: KeyedBlockHandle| (*it.as_ref(), depth - 1, it.end_key()[..] >= end.to_be_bytes()[..]);
+            unread.extend(keyed_handles_from(&index, &key).map(next).collect_vec().into_iter().rev());
         };
         std::iter::from_fn(move || read().transpose())
+    }
+
+    /// In doubt it says no, and the block's own read meets the fault.
+    fn has_one_large_value(&self, handle: BlockHandle) -> bool {
+        let unpacked_bytes = || {
+            let mut header = [0; Header::serialized_len()];
+            self.file().ok()?.read_exact_at(&mut header, *handle.offset()).ok()?;
+            Some(Header::decode_from(&mut &header[..]).ok()?.uncompressed_length)
+        };
+        !self.table.may_be_outdated()
+            && handle.size() > LARGEST_SHARED_BLOCK_BYTES / BEST_PACKING
+            && match self.table.table_cache.blocks.get_block(self.table.id(), handle.offset()) {
+                Some(block) => Some(block.header.uncompressed_length),
+                None => unpacked_bytes(),
+            } > Some(LARGEST_SHARED_BLOCK_BYTES)
     }
 
     /// Only a block of rows is checked if it comes from the cache.
@@ -97,6 +128,10 @@ impl<'a> BlockReader<'a> {
         let compression =
             if has_rows { self.open.table.metadata.data_block_compression } else { CompressionType::None };
         let mut block = match self.may_wait {
+            true if handle.size() > LARGEST_BLOCK_BYTES => {
+                let (file, turns) = (self.file()?, &self.table.table_cache.large_reads);
+                turns.in_turn(handle.size(), || Block::from_file(&file, handle, compression))
+            }
             true => Block::from_file(&*self.file()?, handle, compression),
             false => Block::from_reader(&mut &self.resident_bytes(handle)?[..], compression),
         }
@@ -149,9 +184,13 @@ fn check(block: &Block) {
 
 /// The blocks that an index lists, from the one that could hold the key.
 fn handles_from(index: &IndexBlock, key: &[u8]) -> impl Iterator<Item = BlockHandle> {
+    keyed_handles_from(index, key).map(|handle| *handle.as_ref())
+}
+
+fn keyed_handles_from(index: &IndexBlock, key: &[u8]) -> impl Iterator<Item = KeyedBlockHandle> {
     let mut handles = index.iter();
     let handles = handles.seek(key, SeqNo::MAX).then_some(handles).into_iter().flatten();
-    handles.map(|handle| *handle.materialize(index.as_slice()).as_ref())
+    handles.map(|handle| handle.materialize(index.as_slice()))
 }
 
 /// Through libc, where tests act a slow disk.
