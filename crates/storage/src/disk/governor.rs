@@ -53,6 +53,7 @@ struct State {
     /// When the latest piece was let through, for each purpose.
     turns: [Option<Instant>; 3],
     is_behind: bool,
+    is_nearly_full: bool,
     /// The longest sync and their number, since they were last taken.
     syncs: (Duration, u32),
 }
@@ -74,6 +75,7 @@ impl Governor {
             last_sync: None,
             turns: [None; 3],
             is_behind: false,
+            is_nearly_full: false,
             syncs: (Duration::ZERO, 0),
         }))
     }
@@ -85,6 +87,11 @@ impl Governor {
     /// While writes are being held back for flushes or compactions, those run at full speed.
     pub fn note_behind(&self, is_behind: bool) {
         self.state().is_behind = is_behind;
+    }
+
+    /// On a nearly full disk, compactions yield no more than copies, or garbage could gather faster than they free it.
+    pub fn note_nearly_full(&self, is_nearly_full: bool) {
+        self.state().is_nearly_full = is_nearly_full;
     }
 
     pub fn note_sync(&self, began: Instant, ended: Instant) {
@@ -113,7 +120,8 @@ impl Governor {
         if !has_clients || (state.is_behind && purpose != Purpose::Copy) {
             return Duration::ZERO;
         }
-        let gap = purpose.gap(state.delay());
+        let is_pressing = purpose == Purpose::Compaction && state.is_nearly_full;
+        let gap = if is_pressing { Purpose::Copy } else { purpose }.gap(state.delay());
         let turn = &mut state.turns[purpose as usize];
         *turn.insert(turn.map_or(now, |last| (last + gap).max(now))) - now
     }
@@ -142,6 +150,15 @@ mod tests {
         let now = Instant::now();
         let governor = after_syncs_of(250, now);
         assert!(second_wait(&governor, Purpose::Compaction, now) < Duration::from_micros(1));
+    }
+
+    #[test]
+    fn on_a_nearly_full_disk_compactions_keep_up_with_copies() {
+        let now = Instant::now();
+        let governor = after_syncs_of(50_000, now);
+        governor.note_nearly_full(true);
+        let copy = second_wait(&governor, Purpose::Copy, now);
+        assert!(Duration::ZERO < copy && copy == second_wait(&governor, Purpose::Compaction, now));
     }
 
     #[test]

@@ -304,6 +304,7 @@ impl DiskStore {
             .max(excess(runs, CROWDED_RUNS))
             .max(excess(self.housekeeping.debt.bytes, (window * DEBT_WINDOWS.0, window * DEBT_WINDOWS.1)));
         GOVERNOR.note_behind(pressure > 0.0 || self.is_short_of_room());
+        GOVERNOR.note_nearly_full(!self.housekeeping.kept_compact.is_empty());
         pressure.min(1.0)
     }
 
