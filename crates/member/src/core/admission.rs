@@ -34,8 +34,8 @@ use super::{Command, Forwarded, RequestMeter};
 /// can't hold up the others.
 const BUSY_BYTES: usize = 24 << 20;
 const SHARES: usize = 64;
-/// A share lets in one request of any size, and shards are many. So past this many bytes only small requests start, and
-/// past this many of values read, none does.
+/// A share lets in one request, and shards are many. So only a small request may pass this many bytes by its share, and
+/// past this many of values read, none starts.
 const MOST_BYTES: usize = 32 << 20;
 const SMALL_REQUEST_BYTES: usize = 16 << 10;
 /// How often both are halved for writes, when flushes or compactions are as far behind as they may get. Slower syncs alone
@@ -445,7 +445,8 @@ impl<C: Command> Admission<C> {
             let started = self.started_bytes_of.get(&node.routing().shard_of(stamp.slot));
             started.is_none_or(|bytes| *bytes < busy_bytes / SHARES)
                 && self.read_bytes < MOST_BYTES
-                && (self.started_bytes < MOST_BYTES || request.bytes() <= SMALL_REQUEST_BYTES)
+                && (self.started_bytes + request.bytes() <= MOST_BYTES
+                    || request.bytes() <= SMALL_REQUEST_BYTES)
         };
         let has_disk = || {
             node.routing().shard_of(stamp.slot).filter(|shard| node.may_serve(*shard)).is_none_or(|shard| {

@@ -6,7 +6,7 @@ use ebb_protocol::operation::{Lifetime, Operation, Serials, Session, Stamp, Turn
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::{Store, Taker};
 use ebb_protocol::{BootId, DiskId, MemberId, ShardId, Time};
-use ebb_replication::Output;
+use ebb_replication::{MachineClock, Output};
 use ebb_resp::Request;
 use ebb_storage::{MemoryDisk, MemoryStore};
 
@@ -173,7 +173,11 @@ fn a_full_shard_refuses_to_add_to_a_hash_or_a_set_and_removes_from_each() {
 #[test]
 fn a_full_shard_gives_a_deadline_to_a_hash_whose_fields_have_some_and_makes_no_room_by_that() {
     let mut cluster = Cluster::new();
-    cluster.pass(1000);
+    let clock = MachineClock { unix: Time::from_secs(1 << 31), ..Default::default() };
+    cluster.members.iter_mut().for_each(|member| member.set_machine_clock(clock));
+    // The first request for the time has the primary ask for the others' clocks.
+    cluster.ask(script("expire key 99"));
+    cluster.pass(100);
     assert_eq!(cluster.ask(script("hset key a 1 b 2; hexpire key 999 fields 1 a")), done());
     cluster.set_room(Room::None);
     assert_eq!(cluster.ask(script("expire key 99")), done());
