@@ -5,7 +5,6 @@
 //! that it came from, and is right whenever it is found. What is in memory is laid over it when the call is repeated.
 
 use std::any::Any;
-use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -13,6 +12,7 @@ use ebb_protocol::ShardId;
 use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::{BackgroundRead, KeyPage, Layer, PendingRead, Place, ReadError, RowPage};
 use ebb_protocol::value::{Metadata, Part, Span, Value};
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::entry::StoredEntry;
@@ -46,7 +46,8 @@ pub struct Reads {
     readers: Arc<Readers>,
     pub blocks: bool,
     pub offloads: bool,
-    filed: HashMap<Key, Weak<Read>>,
+    /// A place begins with a hash of its key, so a weak one does here.
+    filed: FxHashMap<Key, Weak<Read>>,
     /// How many were left when the dropped ones were last cleared out.
     held: usize,
     pub pending: Vec<PendingRead>,
@@ -61,7 +62,7 @@ impl Reads {
             readers: Readers::new(wake),
             blocks: true,
             offloads: false,
-            filed: HashMap::new(),
+            filed: FxHashMap::default(),
             held: 0,
             pending: Vec::new(),
             cache_hits: 0,
@@ -75,8 +76,17 @@ impl Reads {
         key: Key,
         work: impl FnOnce() -> (T, usize) + Send + 'static,
     ) -> Result<T, ReadError> {
+        self.answer_with(key, || work)
+    }
+
+    /// The same, where even preparing the work is worth saving.
+    fn answer_with<T: Any + Clone + Send, W: FnOnce() -> (T, usize) + Send + 'static>(
+        &mut self,
+        key: Key,
+        prepare: impl FnOnce() -> W,
+    ) -> Result<T, ReadError> {
         if self.blocks {
-            return Ok(work().0);
+            return Ok(prepare()().0);
         }
         if let Some(read) = self.filed.get(&key).and_then(Weak::upgrade) {
             if !read.is_done() {
@@ -99,7 +109,7 @@ impl Reads {
         }
         self.cache_misses +=
             u64::from(matches!(key.2, Question::Value(_) | Question::Metadata(_) | Question::Part(..)));
-        let read = self.readers.prepare(work);
+        let read = self.readers.prepare(prepare());
         self.filed.insert(key, Arc::downgrade(&read));
         self.pending.push(read);
         Err(ReadError::Pending)
@@ -193,26 +203,30 @@ impl DiskStore {
                 reads.cache_hits += 1;
                 return Ok(Ok(value.map(part)));
             }
-            let (wanted, mut tables) = (TableKey::new(rank, key), tree.tables_for(rank));
-            while let Some(table) = tables.next() {
-                match (!reads.offloads).then(|| table.get_cached(&wanted)).flatten() {
-                    Some(None) => continue,
-                    Some(Some(value)) => {
+            let mut tables = tree.tables_for(rank).peekable();
+            if !reads.offloads {
+                let wanted = TableKey::new(rank, key);
+                while let Some(found) = tables.peek().and_then(|table| table.get_cached(&wanted)) {
+                    if let Some(value) = found {
                         reads.cache_hits += 1;
                         return Ok(Ok(value.map(part)));
                     }
-                    None => {}
+                    tables.next();
                 }
-                let rest = Vec::from_iter([table].into_iter().chain(tables).cloned());
-                let question = question((rank, Bytes::copy_from_slice(key)));
-                return reads.answer((shard, tree.files(), question), move || {
+            }
+            if tables.peek().is_none() {
+                reads.cache_hits += 1;
+                return Ok(Ok(None));
+            }
+            let question = question((rank, Bytes::copy_from_slice(key)));
+            reads.answer_with((shard, tree.files(), question), || {
+                let (rest, wanted) = (Vec::from_iter(tables.cloned()), TableKey::new(rank, key));
+                move || {
                     let value = newest_value(&rest, &wanted).map(|value| value.map(part));
                     let bytes = value.iter().flatten().map(size).sum();
                     (value, bytes)
-                });
-            }
-            reads.cache_hits += 1;
-            Ok(Ok(None))
+                }
+            })
         })
     }
 
