@@ -72,7 +72,7 @@ request of a pipeline, in three runs of each debug build side by side.
 
 ## What is left
 
-Keys in tables [use up a run's time](bugs/keys-in-tables-use-up-a-requests-time.md) at about 30,000.
+Keys in tables [used up a run's time](bugs/keys-in-tables-use-up-a-requests-time.md) at about 30,000, until other threads looked them up.
 
 The budget covers a request's run, and not decoding it or logging its writes. That is why the largest `MSET` holds a member as
 long as before.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: a key in a table takes about 10 µs of a run's 300 ms, and a request can't be run in parts.
 """A request within the limits on size, which 0.6.0 answered, still gets its reply (docs/clients.md, Limits).
 
 A tenant has keys of 200 bytes that nobody has read since a restart. `MGET`, `DEL` and a transaction of `EXPIRE`s each name

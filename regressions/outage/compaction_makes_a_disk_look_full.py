@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """Writes are refused at 100% of a disk's capacity, which leaves "room for logs and compactions" (docs/capacity.md).
 
 Three members have ext4 disks that write 20 MB/s, and two shards of 150 MiB. Other files leave 410 MiB free on each, so that they are 70% full.
