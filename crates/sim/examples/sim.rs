@@ -101,6 +101,9 @@ struct Kind {
     /// Have two people ask for changes with holds and windows, on a toy database
     #[arg(long)]
     limits: bool,
+    /// Have two people and the autoscaler ask for sizes, on a toy database
+    #[arg(long)]
+    sizes: bool,
     /// Run three or five controllers by themselves
     #[arg(long)]
     controllers: bool,
@@ -160,6 +163,7 @@ fn run_seed(seed: u64, kind: Kind) -> Result<Summary, Broken> {
         None if kind.lasting_damage => ebb_sim::guards::lasting_damage(seed),
         None if kind.fleet => ebb_sim::fleet::run(seed),
         None if kind.limits => ebb_sim::fleet::limits::run(seed),
+        None if kind.sizes => ebb_sim::fleet::sizes::run(seed),
         None if kind.stores => ebb_sim::stores::run(seed),
         None if kind.rough => ebb_sim::rough(seed),
         None if kind.connections => ebb_sim::connections::run(seed),

@@ -22,6 +22,8 @@ pub enum Promise {
     Requests,
     /// Nor this: a leaver went during its hold, or was drained outside its window.
     Limits,
+    /// Nor this: a cluster took a size that nobody had asked for, or ignored one.
+    Sizes,
     /// Nor this: a backup's consistent snapshot was no instant.
     Cuts,
     /// Nor this: an assertion failed, or coordinators disagreed.

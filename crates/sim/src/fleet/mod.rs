@@ -10,6 +10,7 @@ mod database;
 pub mod limits;
 mod links;
 mod model;
+pub mod sizes;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -14,3 +14,10 @@ fn no_request_or_fault_ends_a_hold_early_or_starts_a_drain_outside_its_window() 
     let failures: Vec<String> = (0..100).into_par_iter().filter_map(broken).collect();
     assert!(failures.is_empty(), "{failures:#?}");
 }
+
+#[test]
+fn a_cluster_has_the_size_that_was_last_asked_for() {
+    let broken = |seed| ebb_sim::fleet::sizes::run(seed).err().map(|broken| format!("seed {seed}: {broken}"));
+    let failures: Vec<String> = (0..60).into_par_iter().filter_map(broken).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
+}
