@@ -4,7 +4,6 @@
 One member of three is down, so writes get `UNCERTAIN not run`. No command on keys ever gets `CLUSTERDOWN`, which the table in
 docs/clients.md explains differently, so `status` must not name that. The control leaves the member up.
 """
-# Expected to fail: the bug is open.
 
 import sys
 import time

@@ -22,6 +22,11 @@ pub struct Serving {
     pub usual_p99_micros: Option<u64>,
     /// In the minute before the change that is running.
     pub p99_before_change_micros: Option<u64>,
+    /// The commands that are slow by themselves, with their medians. The others may hide them from p99.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub slow_commands_micros: BTreeMap<String, u64>,
+    /// The requests that have waited for over a second, and have no answer yet.
+    pub waiting_requests: u64,
     /// By the error's code, such as `OOM`. A redirect is no error.
     pub errors_per_second: BTreeMap<String, f64>,
     /// The hosts whose agents report, but whose gateways don't.
@@ -66,6 +71,9 @@ pub struct Symptoms {
     pub status: Status,
     /// Those that answered at both ends of that time.
     pub members: Vec<MemberLoad>,
+    /// The members that have started again so lately that clients' figures still show it.
+    #[serde(default)]
+    pub restarted: Vec<String>,
     pub gateways: Vec<GatewayLoad>,
     /// The busiest few of about the last 30 s.
     pub tags: Vec<TagLoad>,

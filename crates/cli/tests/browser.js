@@ -2,6 +2,7 @@
 //
 //   browser.js show URL [WIDTH PNG]    prints what the page shows, and may save a picture of it
 //   browser.js use URL WIDTH           scrolls, selects and changes views, as a person would
+//   browser.js reasons URL WIDTH       checks that the fleet's table cuts off no cluster's reason
 "use strict";
 
 const assert = require("node:assert");
@@ -69,6 +70,12 @@ function fitsTheScreen() {
   return [...document.querySelectorAll("td, .figure, li")].every((it) => fits(it) || scrolls(it.closest(".long, section")));
 }
 
+function showsEveryReason() {
+  const edge = document.querySelector("[data-key=Clusters]").getBoundingClientRect().right;
+  const reasons = [...document.querySelectorAll("[data-key=Clusters] tr:not(.heads) td:last-child")].filter((it) => it.textContent.length > 20);
+  return reasons.length > 0 && reasons.every((cell) => cell.getBoundingClientRect().right <= edge);
+}
+
 /** `url` is the fleet's, which has a cluster `db` under load. */
 async function use() {
   await inPage(() => document.querySelector("a[href='#db']").focus());
@@ -92,7 +99,15 @@ async function use() {
   assert(before.page && before.table === 25 && before.text, JSON.stringify(before));
   await refreshes(4);
   assert.deepEqual(await inPage(look), before, "scrolling and the selection stay");
+  await until(() => !document.getElementById("selected").hidden);
+  await inPage(() => getSelection().empty());
+  await until(() => document.getElementById("selected").hidden);
 
+  // An empty view would have no place to stay scrolled to.
+  await inPage(() => (document.body.style.minHeight = "3000px"));
+  await inPage(() => (location.hash = "#other"));
+  await until(() => !document.querySelector("[data-key='Clients']"));
+  assert.equal(await inPage(() => scrollY), 0, "another view begins at its top");
   await inPage(() => document.querySelector(".brand").click());
   await until(() => document.querySelector("a[href='#db']"));
 }
@@ -106,6 +121,7 @@ async function main() {
   await call("Page.navigate", { url });
   await until(() => document.querySelector("#view > *, #error:not([hidden]), pre"));
   if (mode === "use") await use();
+  if (mode === "reasons") assert(await inPage(showsEveryReason), "each cluster's reason can be read without scrolling");
   if (picture) {
     await until(() => !document.body.innerText.includes("Measuring"));
     const clip = { x: 0, y: 0, width: size.width, height: await inPage(() => document.body.scrollHeight), scale: 1 };

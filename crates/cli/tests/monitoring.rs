@@ -117,6 +117,21 @@ fn the_page_gives_a_hot_keys_load_to_its_primary_and_not_to_the_host_of_its_gate
 }
 
 #[test]
+fn the_page_counts_a_hold_down_in_local_time_and_cuts_off_no_reason() {
+    let (ebb, name) = (Ebb::up_with("a=2,b=1,c=1"), "sessions-eu-west-production");
+    ebb.create(name, "members: 4, coordinators: 3, shards: 4");
+    ebb.ok(&format!("scale {name} --members 3 --hold 10h"));
+    let link = link(&ebb);
+    let page = browse_until(&format!("{link}#{name}"), &["held until"]);
+    assert!(page.contains("Time left: 10.0 h"), "{page}");
+    let until = ebb.status(name)["drain"]["heldUntil"].as_str().unwrap()[..13].to_owned();
+    assert!(!page.contains(&until), "{page}");
+    for width in ["1280", "375"] {
+        browser(&["reasons", &link, width]);
+    }
+}
+
+#[test]
 fn no_view_stays_green_without_gateways_or_shows_a_cluster_that_is_down_as_empty() {
     let ebb = Ebb::with_three_members(4);
     let link = link(&ebb);

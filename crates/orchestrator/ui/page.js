@@ -5,6 +5,8 @@ const REFRESH_MS = 1000;
 const STAGES = ["staying", "marked", "excluded", "drained", "verified"];
 /** Samples that are further apart than this have a gap between them, in which no gateway reported. */
 const LONGEST_STEP_MS = 25000;
+/** A sample covers this long from its time on. */
+const STEP_MS = 10000;
 const MEMBERS_LISTED = 100;
 
 /** Children that are strings become text, never markup. */
@@ -35,7 +37,8 @@ function update(node, wanted) {
   if (node.nodeType === Node.TEXT_NODE) {
     // Somebody is about to copy it.
     const isSelected = !getSelection().isCollapsed && getSelection().containsNode(node, true);
-    if (node.data !== wanted.data && !isSelected) node.data = wanted.data;
+    if (node.data !== wanted.data && isSelected) document.getElementById("selected").hidden = false;
+    else if (node.data !== wanted.data) node.data = wanted.data;
     return;
   }
   node.getAttributeNames().filter((name) => !wanted.hasAttribute(name)).forEach((name) => node.removeAttribute(name));
@@ -48,8 +51,8 @@ const span = (style, ...children) => element("span", { class: style }, ...childr
 const section = (title, ...children) => element("section", { "data-key": title }, element("h2", {}, title), ...children);
 const card = (title, [text, style], ...notes) => section(title, div(`figure ${style}`, text), notes.map((note) => div("quiet", note)));
 
-/** Ebb's messages put commands between backticks. */
-const prose = (text) => text.split("`").map((part, place) => (place % 2 ? element("code", {}, part) : part));
+/** Ebb's messages put commands between backticks, and give times in UTC. */
+const prose = (text) => text.split("`").map((part, place) => (place % 2 ? element("code", {}, part) : part.replace(/\d{4}-\d\d-\d\dT[\d:.]+Z/g, moment)));
 const bullets = (texts) => element("ul", {}, texts.map((text) => element("li", {}, prose(text))));
 
 /** A row's first cell names it. On a narrow screen each row is a card, whose cells show their heads. */
@@ -74,6 +77,8 @@ const count = (number) => Math.round(number).toLocaleString("en");
 const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
 const percent = (share) => `${Math.round(100 * share)}%`;
 const clock = (timestamp) => new Date(timestamp).toLocaleTimeString([], { hour12: false });
+const isToday = (timestamp) => new Date(timestamp).toDateString() === new Date().toDateString();
+const moment = (timestamp) => (isToday(timestamp) ? clock(timestamp) : new Date(timestamp).toLocaleString([], { hour12: false }));
 const sum = (numbers) => numbers.reduce((all, one) => all + one, 0);
 const total = (rows, field) => sum(rows.map((row) => row[field]));
 const byName = (one, other) => one.localeCompare(other, "en", { numeric: true });
@@ -142,6 +147,14 @@ function serving({ serving: { flags, requestsPerSecond, p99Micros } }) {
   return p99Micros === null ? ["Idle", "quiet"] : ["Served well", "good"];
 }
 
+/** What p99 doesn't show, or p99 itself if that is what is slow. */
+function suffering({ flags, p99Micros, slowCommandsMicros = {}, waitingRequests }, withP99 = true) {
+  const commands = Object.entries(slowCommandsMicros).filter(([, median]) => median > p99Micros);
+  const parts = commands.map(([name, median]) => `${name.toUpperCase()} takes ${latency(median)}`);
+  if (waitingRequests) parts.push(`${counted(waitingRequests, "request")} waiting for over 1 s`);
+  return parts.join(", ") || (withP99 && flags.includes("slow") ? `p99 is ${latency(p99Micros)}` : "");
+}
+
 const errorRate = ({ serving }) => (serving.requestsPerSecond === null ? null : sum(Object.values(serving.errorsPerSecond)));
 /** Only the coordinators know these figures. */
 const observed = ({ databaseUp }, text, otherwise = "–") => (databaseUp ? text : otherwise);
@@ -151,9 +164,12 @@ function safety({ safety, survivesZoneLosses: losses }) {
   return safety === "safe" ? [`Can lose ${counted(losses, "zone")}`, "good"] : SAFETIES[safety];
 }
 
+/** A hold takes time though nothing moves. */
+const hasTimeLeft = (drain) => drain.bytesLeft || drain.bytesToReadBack || drain.etaSeconds;
+
 function timeLeft({ databaseUp, drain }) {
   if (!databaseUp) return "Unknown";
-  if (!drain.bytesLeft && !drain.bytesToReadBack) return "Nothing to move";
+  if (!hasTimeLeft(drain)) return "Nothing to move";
   return drain.etaSeconds === null ? "Not moving" : duration(drain.etaSeconds);
 }
 
@@ -178,10 +194,16 @@ function fleetView({ clusters, hosts, gateways, rollouts }) {
     `${observed(status, total(status.zones, "up"), "?")} up of ${total(status.zones, "members")}, ${status.desiredMembers} wanted`,
     observed(status, bytes(total(status.zones, "bytes"))),
     shown(status.serving.fullness, percent),
-    status.drain.bytesLeft || status.drain.bytesToReadBack ? timeLeft(status) : "–",
-    span(status.waitingOn.length ? "" : "busy", prose(status.blockers[0]?.cause ?? status.waitingOn[0] ?? status.warnings[0] ?? "")),
+    hasTimeLeft(status.drain) ? timeLeft(status) : "–",
   ]);
-  const heads = ["Name", "Clients", "State", "Data", "Requests/s", "p99", "Errors/s", "Members", "Size", "Fullest", "Time left", "Waiting on, or warning"];
+  const listed = table(["Name", "Clients", "State", "Data", "Requests/s", "p99", "Errors/s", "Members", "Size", "Fullest", "Time left"], rows);
+  // A reason has a row of its own, since a long name leaves no room for it beside the figures.
+  [...listed.rows].slice(1).forEach((row, place) => {
+    const status = clusters[place];
+    const reason = status.blockers[0]?.cause ?? status.waitingOn[0] ?? status.warnings[0] ?? suffering(status.serving);
+    const cell = element("td", { colspan: row.cells.length, class: status.waitingOn.length ? "quiet" : "busy" }, prose(reason));
+    if (reason) row.after(element("tr", { class: "reason", "data-key": `${status.name} reason` }, cell));
+  });
   const hostStyle = (host) => (host.safeToStop ? "verified" : host.retiring ? "excluded" : "staying");
   const disk = ({ freeBytes, diskBytes }) => (diskBytes === null ? "–" : `${bytes(freeBytes)} free of ${bytes(diskBytes)}`);
   const hostRow = (host) => [host.name, host.zone, count(host.members), disk(host), host.version ?? ""];
@@ -191,7 +213,7 @@ function fleetView({ clusters, hosts, gateways, rollouts }) {
   const silent = clusters.flatMap((status) => status.serving.silentGateways);
   return [
     ...rolloutView(rollouts.filter(({ state }) => state !== "done" && state !== "cancelled")),
-    section("Clusters", rows.length ? table(heads, rows) : prose("None yet. Create one with `ebb apply -f FILE`.")),
+    section("Clusters", rows.length ? listed : prose("None yet. Create one with `ebb apply -f FILE`.")),
     section("Hosts", div("row", zones), legend([["staying", "ready"], ["excluded", "retiring"], ["verified", "safe to stop"], ["down", "not reporting"]])),
     section("Gateways and disks", hostTable(["Zone", "Members", "Disk", "Version"], hosts.map(hostRow), gateways, silent)),
   ];
@@ -232,12 +254,12 @@ function logarithmicScale(values) {
   return { top: 10 ** high, bottom: 10 ** low, height: (value) => (Math.log10(Math.max(value, 1)) - low) / (high - low) };
 }
 
-/** One line of a plot. A sample whose value is unknown leaves a gap, and so does a time without samples. */
+/** One line of a plot. Each sample is drawn at its end, so that no effect comes before its cause. Unknown values and times leave gaps. */
 function lines(samples, { field, style }, x, scale) {
   const runs = [[]];
   samples.forEach(({ at, [field]: value }, place) => {
     if (value === null || at - samples[place - 1]?.at > LONGEST_STEP_MS) runs.push([]);
-    if (value !== null) runs.at(-1).push(`${x(at).toFixed(2)},${(98 - 96 * scale.height(value)).toFixed(2)}`);
+    if (value !== null) runs.at(-1).push(`${Math.min(100, x(at + STEP_MS)).toFixed(2)},${(98 - 96 * scale.height(value)).toFixed(2)}`);
   });
   // The first point is doubled, so that a lone one shows as a dot.
   return runs.filter((run) => run.length).map((run) => element("polyline", { class: style, points: [run[0], ...run].join(" ") }));
@@ -294,17 +316,18 @@ function changeView(status, now) {
   const { drain, serving: { p99Micros, p99BeforeChangeMicros } } = status;
   const change = runningChange(status);
   if (!change || status.creating || status.deleted) return [];
-  const share = drain.bytesMoved / (drain.bytesMoved + drain.bytesLeft);
+  const share = drain.bytesLeft ? drain.bytesMoved / (drain.bytesMoved + drain.bytesLeft) : 1;
   const stages = STAGES.slice(1).map((stage) => [status.members.filter((member) => member.stage === stage).length, stage]);
   const notes = [
     drain.bytesLeft ? `${bytes(drain.bytesMoved)} moved and ${bytes(drain.bytesLeft)} left${observed(status, `, at ${bytes(drain.bytesPerSecond)}/s`, "")}` : "",
     drain.bytesToReadBack ? `${bytes(drain.bytesToReadBack)} to read back for the proof` : "",
+    drain.heldUntil ? `held until ${moment(drain.heldUntil)}` : "",
     stages.filter(([members]) => members).map(([members, stage]) => `${members} ${stage}`).join(", "),
     p99Micros === null ? "" : `p99 is ${latency(p99Micros)}${p99BeforeChangeMicros === null ? "" : `, and was ${latency(p99BeforeChangeMicros)} before`}`,
   ];
   return [section("Running change",
     div("", element("b", {}, change.what), `, asked for by ${change.by} ${duration(Math.max(0, now - Date.parse(change.startedAt)) / 1000)} ago`),
-    Number.isNaN(share) ? null : div("progress", bar(share, "Data moved"), span("", `${Math.floor(100 * share)}%`), span("", `Time left: ${timeLeft(status).toLowerCase()}`)),
+    !drain.bytesMoved && !hasTimeLeft(drain) ? null : div("progress", bar(share, "Data moved"), span("", `${Math.floor(100 * share)}%`), span("", `Time left: ${timeLeft(status).toLowerCase()}`)),
     div("quiet", notes.filter((note) => note).join("; ")))];
 }
 
@@ -337,7 +360,7 @@ function clientsCard(status) {
   const refusals = Object.entries(errorsPerSecond).map(([code, rate]) => `${count(Math.ceil(rate))} ${code}/s`);
   const times = p99Micros === null ? "" : `; p50 ${latency(p50Micros)}, p99 ${latency(p99Micros)}${usual}`;
   const load = requestsPerSecond === null ? "no gateway reports" : `${count(requestsPerSecond)} requests/s${times}`;
-  return card("Clients", serving(status), load, span("bad", refusals.join(", ")));
+  return card("Clients", serving(status), load, span("bad", suffering(status.serving, false)), span("bad", refusals.join(", ")));
 }
 
 function clusterView({ status, findings, members, gateways, events, history, now: time }) {
@@ -398,6 +421,7 @@ async function refresh() {
   if (cluster !== location.hash.slice(1)) return;
   error.hidden = !problem;
   if (problem) return patch(error, [...span("", prose(`${view.hasChildNodes() ? "This page is out of date" : "There is nothing to show"}: ${problem}`)).childNodes]);
+  document.getElementById("selected").hidden = true;
   patch(view, cluster ? clusterView(data) : fleetView(data));
   document.getElementById("place").textContent = cluster || "fleet";
   document.getElementById("age").textContent = `as of ${clock(Date.now())}`;
@@ -405,6 +429,7 @@ async function refresh() {
 
 addEventListener("hashchange", () => {
   document.getElementById("view").replaceChildren();
+  scrollTo(0, 0);
   refresh();
 });
 

@@ -17,6 +17,16 @@ pub struct Traffic {
     /// Now.
     pub overloaded_by_reads: BTreeSet<MemberId>,
     pub overloaded_by_writes: BTreeSet<MemberId>,
+    /// The open requests that arrived over [`LONG_WAIT`] ago. No histogram has them until they are answered.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub waiting: u64,
+}
+
+/// A request that takes this long is slow, however few others are.
+pub const LONG_WAIT: Duration = Duration::from_secs(1);
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 impl Traffic {
@@ -123,6 +133,7 @@ impl Findings {
         }
         self.traffic.overloaded_by_reads.extend(other.traffic.overloaded_by_reads);
         self.traffic.overloaded_by_writes.extend(other.traffic.overloaded_by_writes);
+        self.traffic.waiting += other.traffic.waiting;
         other.top.into_iter().for_each(|(name, count)| *self.top.entry(name).or_default() += count);
         self.top_span = self.top_span.max(other.top_span);
         self.top_rest += other.top_rest;

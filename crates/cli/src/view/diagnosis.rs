@@ -36,6 +36,12 @@ pub fn serving(serving: &Serving) -> Vec<String> {
         };
         parts.push(format!("p50 {}, p99 {}{other}", micros(p50), micros(p99)));
     }
+    let slow_commands = serving.slow_commands_micros.iter().filter(|(_, it)| Some(**it) > serving.p99_micros);
+    parts.extend(
+        slow_commands.map(|(name, median)| format!("{} takes {}", name.to_uppercase(), micros(*median))),
+    );
+    let waiting = serving.waiting_requests;
+    parts.extend((waiting > 0).then(|| format!("{waiting} waiting for over 1 s")));
     let errors = serving.errors_per_second.iter().map(|(code, rate)| format!("{rate:.1} {code}/s"));
     parts.extend(errors.chain(
         serving.p99_micros.filter(|_| serving.errors_per_second.is_empty()).map(|_| "no errors".into()),

@@ -24,6 +24,11 @@ impl<O: Operation + Serialize> Forwarder<O> {
         overloaded.filter(|id| id.is_for_writes == by_writes).map(|id| id.member).collect()
     }
 
+    /// The clients' open requests that arrived over `wait` ago.
+    pub fn count_older_than(&self, wait: Duration) -> u64 {
+        self.requests.values().filter(|it| it.work.is_some() && it.arrived + wait < self.now).count() as u64
+    }
+
     /// Due when a client has logged in, with how long ago it connected.
     pub fn note_login(&mut self, client: ClientId, waited: Duration) {
         self.windows.note_login(waited, self.now);

@@ -26,7 +26,8 @@ pub fn diagnose(symptoms: &Symptoms) -> Vec<Finding> {
     found.extend(space::find(symptoms));
     found.extend(gateways::silent(symptoms));
     found.extend(gateways::saturated(symptoms));
-    found.extend(drain::find(symptoms));
+    // A drain is named only for a rise of p99, which a restart explains better.
+    found.extend(outage::restarts(symptoms).or_else(|| drain::find(symptoms)));
     found.extend(disks::slow_syncs(symptoms));
     found.extend(disks::compactions(symptoms));
     found.extend(links::find(symptoms));

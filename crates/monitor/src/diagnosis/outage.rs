@@ -1,4 +1,4 @@
-//! Members or coordinators that don't answer at all.
+//! Members or coordinators that don't answer at all, or didn't a moment ago.
 
 use std::collections::BTreeSet;
 
@@ -42,7 +42,10 @@ pub(super) fn find(symptoms: &Symptoms) -> Option<(Weight, Finding)> {
         "`ebb get hosts` and `ebb get pods` show what has stopped, and `ebb status {}` what to try",
         status.name
     );
-    let weight = if !status.database_up || unwritable > 0 {
+    // If every member answers, whatever has been measured of them is likelier to be what silences the coordinators.
+    let weight = if down.is_empty() {
+        Weight::Delay(0)
+    } else if !status.database_up || unwritable > 0 {
         Weight::Stop
     } else if status.serving.has(Flag::Failing) || is_strained(symptoms) {
         Weight::Delay(0)
@@ -50,4 +53,15 @@ pub(super) fn find(symptoms: &Symptoms) -> Option<(Weight, Finding)> {
         Weight::Slight
     };
     Some((weight, finding(Cause::Outage, summary, evidence, vec![remedy])))
+}
+
+pub(super) fn restarts(symptoms: &Symptoms) -> Option<(Weight, Finding)> {
+    let (restarted, status) = (&symptoms.restarted, &symptoms.status);
+    if restarted.is_empty() || !(is_strained(symptoms) || status.serving.has(Flag::Failing)) {
+        return None;
+    }
+    let summary = format!("{} of {} members have just restarted", restarted.len(), status.members.len());
+    let evidence = format!("the last seconds' requests include those that waited for {}", list(restarted));
+    let remedy = format!("look again in 15 s; `ebb events {}` says why they restarted", status.name);
+    Some((Weight::Source, finding(Cause::Outage, summary, vec![evidence], vec![remedy])))
 }

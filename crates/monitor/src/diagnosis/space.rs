@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use ebb_api::words::{bytes, list};
 use ebb_api::{Cause, Finding, MemberStatus, Safety, Symptoms};
-use ebb_protocol::capacity::Limit;
+use ebb_protocol::capacity::{DiskSpace, Limit};
 
 use super::findings::{Weight, finding};
 use super::percent;
@@ -57,7 +57,13 @@ pub(super) fn find(symptoms: &Symptoms) -> Option<(Weight, Finding)> {
         remedies.push(format!("raise the limit with `ebb scale {name} --volume-size SIZE`"));
     }
     evidence.extend(status.foremost_wait().filter(|_| tight.is_empty()).cloned());
-    remedies.push(format!("delete keys, or add members with `ebb scale {name} --members N`"));
+    let is_filled_by_others = |disk: DiskSpace| 10 * disk.usage.data < disk.size.saturating_sub(disk.free);
+    if disks.is_empty()
+        || !volumes.is_empty()
+        || !disks.iter().all(|it| is_filled_by_others(symptoms.disks[*it]))
+    {
+        remedies.push(format!("delete keys, or add members with `ebb scale {name} --members N`"));
+    }
     let weight = if is_refusing { Weight::Stop } else { Weight::Slight };
     Some((weight, finding(Cause::FullDisk, summary, evidence, remedies)))
 }

@@ -274,3 +274,35 @@ fn members_that_are_down_are_named_by_their_zone() {
     symptoms.status.database_up = false;
     assert_only(&symptoms, Cause::Outage, "the coordinators don't answer");
 }
+
+#[test]
+fn slow_disks_come_before_the_silence_of_coordinators_that_they_cause() {
+    let symptoms = slow(|it| {
+        it.status.database_up = false;
+        it.members.iter_mut().for_each(|member| member.sync_micros = Some(1_500_000));
+    });
+    assert_eq!(causes(&symptoms), [Cause::Disk, Cause::Outage]);
+}
+
+#[test]
+fn a_drain_is_not_blamed_for_the_restart_of_every_member() {
+    let restart = |it: &mut Symptoms| {
+        it.status.drain = Drain { bytes_left: 1 << 30, bytes_per_second: 200 << 20, ..Default::default() };
+        it.status.operation = Some(Operation::default());
+        it.restarted = it.members.iter().map(|member| member.name.clone()).collect();
+    };
+    assert_only(&slow(restart), Cause::Outage, "15 of 15 members have just restarted");
+    let mut unharmed = healthy();
+    restart(&mut unharmed);
+    assert_eq!(diagnose(&unharmed), []);
+}
+
+#[test]
+fn deleting_keys_is_advised_only_where_they_take_the_room() {
+    for (data, is_advised) in [(8 << 30, true), (1 << 20, false)] {
+        let (mut symptoms, usage) = (healthy(), Usage { data, ..Default::default() });
+        symptoms.disks.insert("b-2".into(), DiskSpace { id: 1, size: 9 << 30, free: 1 << 20, usage });
+        let remedies = diagnose(&symptoms).remove(0).remedies;
+        assert_eq!(remedies.iter().any(|it| it.contains("delete keys")), is_advised, "{remedies:?}");
+    }
+}

@@ -14,6 +14,8 @@ use crate::service::Service;
 
 /// Long enough for members to time their links, and to miss a gateway that has just frozen.
 const WATCHED_FOR: Duration = Duration::from_secs(4);
+/// The clients' figures cover 10 s, and requests that waited for a member are answered some seconds after its start.
+const RESTART_SHOWS_FOR: Duration = Duration::from_secs(15);
 const TAGS_KEPT: usize = 5;
 /// However many pages are open, a cluster is examined for them only one time after another, with this rest for each
 /// of its members.
@@ -57,7 +59,8 @@ impl Service {
             };
             status.members.iter().filter_map(|member| disk(&member.host)).collect()
         };
-        let symptoms = Symptoms { status, members, gateways: self.history.loads(cluster), tags, disks };
+        let (restarted, gateways) = (self.restarted_members(cluster), self.history.loads(cluster));
+        let symptoms = Symptoms { status, members, restarted, gateways, tags, disks };
         Ok(Diagnosis { findings: ebb_monitor::diagnose(&symptoms), symptoms })
     }
 
@@ -81,6 +84,15 @@ impl Service {
             });
         }
         latest.result.as_ref().map(|(_, diagnosis)| diagnosis.clone())
+    }
+
+    fn restarted_members(&self, cluster: &str) -> Vec<String> {
+        let lately = self.feed.now() - RESTART_SHOWS_FOR;
+        let objects = &self.feed.read().objects;
+        let pods = BTreeMap::from_iter(objects.pods_of(cluster));
+        let has_started = |id: &_| pods.get(id).is_some_and(|pod| pod.status.started_at > Some(lately));
+        let older = objects.volumes_of(cluster).filter(|(_, it)| it.metadata.creation_timestamp < lately);
+        older.map(|(id, _)| id).filter(has_started).map(|id| member_name(cluster, id)).collect()
     }
 
     async fn member_loads(&self, cluster: &str) -> Vec<MemberLoad> {

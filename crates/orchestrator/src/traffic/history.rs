@@ -54,6 +54,7 @@ struct Cluster {
 #[derive(Default)]
 struct Tally {
     times: Histogram,
+    by_command: BTreeMap<String, Histogram>,
     requests: u64,
     errors: BTreeMap<&'static str, u64>,
 }
@@ -83,6 +84,9 @@ pub struct Overload {
 impl Tally {
     fn add(&mut self, more: &Tally) {
         self.times.add_growth(&Histogram::default(), &more.times);
+        for (command, times) in &more.by_command {
+            self.by_command.entry(command.clone()).or_default().add_growth(&Histogram::default(), times);
+        }
         self.requests += more.requests;
         more.errors.iter().for_each(|(code, count)| *self.errors.entry(code).or_default() += count);
     }
@@ -92,10 +96,10 @@ impl Tally {
     }
 }
 
-/// By the codes that clients get. A refusal for overload is an `UNCERTAIN` too, but has another cure.
+/// By the codes that clients get. `not run` is mostly `UNCERTAIN not run`. So is a refusal for overload, but that has another cure.
 fn errors(metrics: &GatewayMetrics) -> [(&'static str, u64); 4] {
     let GatewayMetrics { no_room, cluster_down, uncertain, overloaded, .. } = *metrics;
-    [("OOM", no_room), ("CLUSTERDOWN", cluster_down), ("UNCERTAIN", uncertain), ("overloaded", overloaded)]
+    [("OOM", no_room), ("not run", cluster_down), ("UNCERTAIN", uncertain), ("overloaded", overloaded)]
 }
 
 impl Cluster {
@@ -148,7 +152,9 @@ impl Cluster {
             new.errors
                 .extend(both.filter(|(now, then)| now.1 > then.1).map(|(now, then)| (now.0, now.1 - then.1)));
             for (command, times) in &traffic.commands {
-                for sum in [&mut new.times, self.commands.entry(command.clone()).or_default()] {
+                let [lately, ever] = [&mut new.by_command, &mut self.commands]
+                    .map(|it| it.entry(command.clone()).or_default());
+                for sum in [&mut new.times, lately, ever] {
                     sum.add_growth(before.traffic.commands.get(command).unwrap_or(&none), times);
                 }
             }
@@ -205,8 +211,8 @@ impl History {
         times.quantile_micros(0.99).filter(|_| times.count() >= ENOUGH_REQUESTS)
     }
 
-    /// The rates of the last seconds, with their requests' times. `change` is when the running one began.
-    pub fn recent(&self, cluster: &str, change: Option<Timestamp>, now: Instant) -> (Serving, Histogram) {
+    /// The rates of the last seconds, with their requests' times and those that still wait. `change` is when the running one began.
+    pub fn recent(&self, cluster: &str, change: Option<Timestamp>, now: Instant) -> (Serving, Traffic) {
         self.of(cluster, |cluster| {
             let mut sum = Tally::default();
             cluster
@@ -232,7 +238,8 @@ impl History {
                 errors_per_second: sum.errors.into_iter().map(rate).collect(),
                 ..Serving::default()
             };
-            (serving, sum.times)
+            let waiting = cluster.reporting(now).map(|(_, it)| it.traffic.waiting).sum();
+            (serving, Traffic { commands: sum.by_command, waiting, ..Traffic::default() })
         })
     }
 
@@ -323,13 +330,13 @@ mod tests {
             history.note_report(&report("a-1", metrics, &times), at(second).0, at(second).1);
         }
         let (serving, recent) = history.recent("db", Some(at(60).1), at(1199).0);
-        assert!(is_slow(&recent, serving.usual_p99_micros, None), "{serving:?}");
+        assert!(is_slow(&recent.times(), serving.usual_p99_micros, None), "{serving:?}");
         assert!(serving.p99_before_change_micros.is_some_and(|micros| micros <= 8_192), "{serving:?}");
         assert!((4.0..6.0).contains(&serving.errors_per_second["OOM"]), "{serving:?}");
 
         let (serving, recent) = history.recent("db", None, at(1210).0);
         assert_eq!(
-            (serving.requests_per_second, serving.errors_per_second.len(), recent.count()),
+            (serving.requests_per_second, serving.errors_per_second.len(), recent.times().count()),
             (None, 0, 0)
         );
         assert_eq!(history.points("db", at(1210).0).len() + 1, history.points("db", at(1199).0).len());

@@ -28,7 +28,7 @@ impl Service {
         }
         let (cluster, now) = (&snapshot.cluster, self.feed.now());
         let change = status.operation.as_ref().filter(|it| it.finished_at.is_none()).map(|it| it.started_at);
-        let (mut measured, times) = self.history.recent(&status.name, change, Instant::now());
+        let (mut measured, recent) = self.history.recent(&status.name, change, Instant::now());
         // A host that is down altogether is no news of its gateway.
         let hosts = {
             let objects = &self.feed.read().objects;
@@ -46,7 +46,7 @@ impl Service {
             measured.silent_gateways = hosts.iter().filter(is_silent).cloned().collect();
         }
         let objective = cluster.spec.max_p99.and_then(|it| it.0).map(|it| it.0.as_micros() as u64);
-        ebb_monitor::serving::judge(measured, &times, hosts.len(), status, objective)
+        ebb_monitor::serving::judge(measured, &recent, hosts.len(), status, objective)
     }
 
     pub fn overload_warning(&self, cluster: &str) -> Option<String> {

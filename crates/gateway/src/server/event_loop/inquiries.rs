@@ -7,7 +7,7 @@ use ebb_protocol::metrics::RequestTimes;
 use ebb_protocol::operation::Operation;
 use ebb_protocol::slots::hash_tag;
 use ebb_protocol::traffic::{
-    ClientInfo, Findings, Grouping, Inquiry, Placement, SlowRequest, Traffic, escaped, shown_name,
+    ClientInfo, Findings, Grouping, Inquiry, LONG_WAIT, Placement, SlowRequest, Traffic, escaped, shown_name,
 };
 use ebb_protocol::users::Users;
 use ebb_protocol::{ShardId, Time};
@@ -50,6 +50,7 @@ impl EventLoop {
                     commands: recorder.commands(),
                     overloaded_by_reads: service.forwarder.overloaded_members(false),
                     overloaded_by_writes: service.forwarder.overloaded_members(true),
+                    waiting: service.forwarder.count_older_than(LONG_WAIT),
                 }
             }
             Inquiry::Top(grouping) => {
