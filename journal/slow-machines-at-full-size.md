@@ -113,3 +113,8 @@ The next thing to try is one measure of the tail for the pace and the leader, an
 | `overload` | 26 | 5.9 |
 
 The two sittings held 148 cores for 48 minutes, and 436 for 56.
+
+## After the pace was mended
+
+**The question.** [One measure of the tail](bugs/pace-tolerates-too-much.md) should slow the copies where 0.6.0 slowed them. Do as few addresses then fall behind as with 0.6.0, and what does it cost in time?
+The regression showed only on 90 machines with 9 GB a member, so nothing smaller can answer that.
