@@ -1,11 +1,11 @@
-# Ending the longer of two maintenances forgets a restart
+# Ending the longer of two maintenances forgot a restart
 
 **Found by** an independent test of the latest fixes, by a model.
 
-**How it shows.** Two people begin one, the host restarts, and the longer is ended. The host stays sealed after the other has run out. `status` gives the command that ends it.
+**How it showed.** Two people began one, the host restarted, and the longer was ended. The host stayed sealed after the other had run out.
 
-**Cause.** The seal notes the host's boot anew whenever its deadline changes, even if that only falls.
+**Cause.** The seal noted the host's boot anew whenever its deadline changed, even if that only fell.
 
-**Open.** No fix was tried, for lack of time.
+**Fix.** A deadline that falls keeps the boot. A new maintenance notes it anew in any case, however short it is.
 
-**Test.** The script `shortened_maintenance_forgets_a_restart`, which is expected to fail.
+**Tests.** `a_restart_in_two_maintenances_still_counts_once_the_longer_is_ended`, and the script `shortened_maintenance_forgets_a_restart`.

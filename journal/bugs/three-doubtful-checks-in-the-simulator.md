@@ -18,7 +18,7 @@ The check is unchanged, since there was no time to test a rule that is as strict
 
 A cluster of three members was still being created, and had no shards. Host b-1 was in maintenance and cut off, and was called safe to stop, though that leaves two zones. By the code, a member that is down and has no replica counts as replaced if no shard is short of copies, which is true of no shards at all.
 
-Stopping that host loses nothing, but the creation waits for it. Neither the rule nor the check was changed. The seed fails at 6f9c3e53 too. `a_new_clusters_third_zone_is_not_spared_while_its_member_is_cut_off` is expected to fail.
+Stopping that host loses nothing, but the creation waits for it. So the check was right, and since 0.6.1 a member counts as replaced only in a cluster that has shards. `a_new_clusters_third_zone_is_not_spared_while_its_member_is_cut_off` keeps the seed.
 
 ## A database that was rightly called down (270123746)
 

@@ -5,7 +5,6 @@ a repair or a stopped orchestrator" (docs/planning.md).
 After a quiet day the orchestrator is stopped for 8 minutes. The cluster must then keep its size. --control stops it for 12.
 Run it with TIMEOUT=1200, before minute 42 of an hour. See support/quiet_day.py for how the day is made.
 """
-# Expected to fail: the bug is open.
 
 import quiet_day
 from harness import *

@@ -5,7 +5,6 @@ would now lose over a minute of writes" (docs/alerts.md). What Ebb doesn't know 
 The backup's folder goes out of reach, and stays so. After 90 s the operator's host is put in maintenance, as in every
 rolling run, so the operator moves. The lag must not fall, nor the alert end. --control leaves the operator where it is.
 """
-# Expected to fail: the bug is open.
 
 from operators_tools import *
 

@@ -5,7 +5,6 @@ that Ebb doesn't know "is absent, not zero" (docs/monitoring.md). Needs Promethe
 A restore lasts for over two minutes, as any large one does. Here `ebb pause` makes it last. Every gateway runs, and serves
 the other cluster, so the alert must not fire. With --control the restore ends at once.
 """
-# Expected to fail: the bug is open.
 
 from operators_tools import *
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Ana and Bob have a host in maintenance. It restarts, Bob ends his longer one, and then Ana's runs out.
 
 "The host stays sealed until it has restarted", and "only a restart after the newest began counts" (docs/cli.md), which this one is.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Two replicas of a shard are away, so stand-ins take its writes. Then every host reboots, and the third is on an old disk.
 
 The shard must wait for `ebb recover`, which loses nothing, since the first two are back with their copies. So `status` must not

@@ -58,7 +58,7 @@ with Lab() as lab:
     while time.monotonic() < began + 75:
         status = lab.status()
         most = max([most] + [peak_mib(pod["pid"]) for pod in lab.get("pods").values() if pod["pid"]])
-        advice = advice or next((it for it in status["waitingOn"] if "no other member has a copy" in it), None)
+        advice = advice or next((it for it in status["waitingOn"] if "has a copy to wait for" in it), None)
         if status["converged"]:
             break
         time.sleep(0.5)

@@ -316,7 +316,7 @@ pub enum Read {
         #[arg(long, value_name = "TIME")]
         timeout: Option<Period>,
     },
-    /// Show the fleet, or one cluster
+    /// Show the fleet, one cluster, or the clusters of a rollout
     Status {
         name: Option<String>,
         /// Keep showing it as it changes

@@ -77,6 +77,17 @@ async fn ask(client: &Client, action: Read, format: Format) -> Result<()> {
             lists::hosts,
         ),
         Read::Wait { clusters, timeout, .. } => wait::run(client, clusters.into(), timeout, format).await,
+        Read::Status { name: Some(name), watch, .. } if rollout_named(client, &name).await?.is_some() => {
+            let fetch = async || {
+                let rollouts = Vec::from_iter(rollout_named(client, &name).await?);
+                let mut clusters = client.fleet().await?;
+                clusters.retain(|it| {
+                    rollouts.iter().flat_map(|it| &it.clusters).any(|step| step.name == it.name)
+                });
+                Ok(Fleet { clusters, rollouts })
+            };
+            show(format, watch, fetch, |fleet| view::status::fleet(&fleet.clusters, &fleet.rollouts)).await
+        }
         Read::Status { name: Some(name), watch, members } => {
             let as_text = |status: &_| view::status::cluster(status, members);
             show(format, watch, async || client.status(&name).await, as_text).await?;
@@ -97,12 +108,24 @@ async fn ask(client: &Client, action: Read, format: Format) -> Result<()> {
             records.iter_mut().for_each(|record| record.folder_remains_on = None);
             format.print(&records, |_| text.clone())
         }
-        Read::Plan { names, selector, .. } => {
+        Read::Plan { names: given, selector, .. } => {
+            let mut names = Vec::new();
+            for name in given {
+                match rollout_named(client, &name).await? {
+                    Some(rollout) => names.extend(rollout.clusters.into_iter().map(|step| step.name)),
+                    None => names.push(name),
+                }
+            }
             let named = if names.is_empty() { Selection::All } else { Selection::Named(names) };
             format.print(
                 &client.plan(selector.map_or(named, Selection::Labelled)).await?[..],
                 view::advice::list,
             )
+        }
+        Read::History { name: Some(name) } if rollout_named(client, &name).await?.is_some() => {
+            let mut changes = client.history(None).await?;
+            changes.retain(|it| it.rollout.as_ref() == Some(&name));
+            format.print(&changes[..], view::history::list)
         }
         Read::History { name } => format.print(&client.history(name).await?[..], view::history::list),
         Read::Compare { name } => crate::compare::run(client, &name, format).await,
@@ -152,6 +175,14 @@ async fn ask(client: &Client, action: Read, format: Format) -> Result<()> {
             print_url(&link, format)
         }
     }
+}
+
+/// A cluster of that name comes first, as in every command.
+async fn rollout_named(client: &Client, name: &str) -> ebb_api::Result<Option<RolloutRow>> {
+    if !name.starts_with("rollout-") || client.clusters().await?.iter().any(|it| it.name == name) {
+        return Ok(None);
+    }
+    Ok(client.rollouts().await?.into_iter().find(|it| it.summary.name == name))
 }
 
 fn print_url(url: &str, format: Format) -> Result<()> {

@@ -41,6 +41,17 @@ fn most_at_once(ebb: &Ebb, first: usize) -> i32 {
 }
 
 #[test]
+fn a_finished_rollouts_name_shows_its_clusters_in_status_plan_and_history() {
+    let ebb = fleet(&["c1", "c2"]);
+    ebb.ok("scale c1 --members 3 --at-once 1 --soak 0s");
+    ebb.ok("wait rollout-1 --timeout 120s");
+    for (command, field) in [("status", "name"), ("plan", "name"), ("history", "cluster")] {
+        let rows = ebb.list(&format!("{command} rollout-1"));
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| text(&row[field]))), ["c1"], "{command}");
+    }
+}
+
+#[test]
 fn a_fleet_shrinks_two_at_a_time_through_crashes_and_halts_at_a_broken_cluster() {
     let ebb = fleet(&["c1", "c2", "c3", "c4", "c5", "c6"]);
     let loads = ["c1", "c3"].map(|name| ebb.load(name, 1));

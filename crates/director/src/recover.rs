@@ -250,7 +250,7 @@ impl Situation<'_> {
 
 fn needs(members: &[MemberId]) -> String {
     match members {
-        [] => "no other member has a copy".to_owned(),
+        [] => "no member that is down has a copy to wait for".to_owned(),
         _ => format!("waiting for {}", list_members(members)),
     }
 }

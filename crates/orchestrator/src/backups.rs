@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ebb_api::{BackupStatus, Blocker, Cluster, Passes, Restore, State, Status};
+use ebb_api::{BackupStatus, Blocker, Cluster, OperatorMetrics, Passes, Restore, State, Status};
 
 /// `report` comes with its age.
 pub fn add_to(
@@ -44,6 +44,50 @@ pub fn add_to(
             status.waiting_on.insert(0, cause.clone());
             status.blockers.insert(0, Blocker { cause, help, ..Blocker::default() });
             status.state = State::Blocked;
+        }
+    }
+}
+
+/// An operator that has just started knows how far a backup is behind only once it has read that backup. Until then the lag
+/// that was reported `age` ago goes on growing. `place` gives the place that a cluster's spec names.
+pub fn carry_lags(
+    earlier: &OperatorMetrics,
+    age: Duration,
+    later: &mut OperatorMetrics,
+    place: impl Fn(&str) -> Option<String>,
+) {
+    for (name, passes) in &earlier.clusters {
+        let is_wanted = |it: &&BackupStatus| place(name).is_some_and(|to| to.trim_end_matches('/') == it.to);
+        let Some(known) = passes.backup.as_ref().filter(is_wanted) else { continue };
+        let unread = || BackupStatus { to: known.to.clone(), ..BackupStatus::default() };
+        let backup = later.clusters.entry(name.clone()).or_default().backup.get_or_insert_with(unread);
+        if backup.latest.is_none() && backup.to == known.to {
+            backup.lag_seconds = backup.lag_seconds.max(known.lag_seconds + age.as_secs_f64());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn report(latest: Option<jiff::Timestamp>, lag_seconds: f64) -> OperatorMetrics {
+        let backup = Some(BackupStatus { to: "file:///a".into(), latest, lag_seconds, ..Default::default() });
+        let clusters = [("db".into(), Passes { backup, ..Default::default() })].into();
+        OperatorMetrics { clusters, ..Default::default() }
+    }
+
+    #[test]
+    fn a_lag_outlasts_its_operator_until_the_next_has_read_the_backup() {
+        let read = Some(jiff::Timestamp::UNIX_EPOCH);
+        for (mut later, to, lag) in [
+            (OperatorMetrics::default(), "file:///a/", 95.0),
+            (report(None, 1.0), "file:///a", 95.0),
+            (report(read, 1.0), "file:///a", 1.0),
+            (report(None, 1.0), "file:///b", 1.0),
+        ] {
+            carry_lags(&report(read, 90.0), Duration::from_secs(5), &mut later, |_| Some(to.into()));
+            assert_eq!(later.clusters["db"].backup.as_ref().unwrap().lag_seconds, lag);
         }
     }
 }

@@ -125,9 +125,15 @@ impl Collector {
     }
 
     /// An operator that has lost the lease is not listened to.
-    pub fn note_operator(&self, metrics: OperatorMetrics) {
-        if metrics.lease == self.feed.read().objects.lease.number {
-            *lock(&self.operator) = Some((Instant::now(), metrics));
+    pub fn note_operator(&self, mut metrics: OperatorMetrics) {
+        let objects = &self.feed.read().objects;
+        if metrics.lease == objects.lease.number {
+            let mut last = lock(&self.operator);
+            if let Some((at, earlier)) = &*last {
+                let place = |name: &str| Some(objects.clusters.get(name)?.spec.backup.as_ref()?.to.clone());
+                crate::backups::carry_lags(earlier, at.elapsed(), &mut metrics, place);
+            }
+            *last = Some((Instant::now(), metrics));
         }
     }
 

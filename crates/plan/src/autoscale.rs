@@ -32,10 +32,11 @@ pub enum Resizing {
     Held(String),
 }
 
+/// `unsaved` is the time for which the cluster has been watched since `hours` were stored.
 pub fn autoscale(
     snapshot: &Snapshot,
     seen: &Observation,
-    hours: &[Hour],
+    (hours, unsaved): (&[Hour], Duration),
     now: Timestamp,
 ) -> Option<Resizing> {
     let (Autoscale { min, max }, members) = (snapshot.cluster.spec.autoscale?, snapshot.cluster.spec.members);
@@ -52,7 +53,10 @@ pub fn autoscale(
             Resizing::Held(format!("{members} members are too few for its {bound}, but {why}"))
         });
     }
-    if bound.is_none() && members >= min && (members == min || shrink_held_by(&world, hours).is_some()) {
+    if bound.is_none()
+        && members >= min
+        && (members == min || shrink_held_by(&world, hours, unsaved).is_some())
+    {
         return None;
     }
     let (least, limit) = least_size(&world);
@@ -94,14 +98,14 @@ fn held_by(world: &World, bound: Option<Bound>) -> Option<String> {
     }
 }
 
-fn shrink_held_by(world: &World, hours: &[Hour]) -> Option<String> {
+fn shrink_held_by(world: &World, hours: &[Hour], unsaved: Duration) -> Option<String> {
     let Some(window) = &world.cluster.spec.window else { return Some("its spec has no window".into()) };
     let (requests, now) = (&world.cluster.requests, Hour::number_of(world.now));
     let was_watched = |number: i64| {
         let due = if number < now {
             Hour::SECONDS
         } else {
-            world.now.as_second().rem_euclid(Hour::SECONDS) - SAVE_INTERVAL.as_secs() as i64
+            world.now.as_second().rem_euclid(Hour::SECONDS) - unsaved.as_secs() as i64
         };
         let watched = hours.iter().rfind(|it| it.number() == number).map_or(0, |it| it.watched);
         i64::from(watched) + LONGEST_GAP_SECONDS >= due
@@ -132,6 +136,7 @@ pub fn note(world: &World, hours: &[Hour], least: Option<u32>) -> Option<String>
     }
     let wanted = Some(least?.max(min).min(max)).filter(|wanted| *wanted != members)?;
     let why = held_by(world, bound_at(world, members));
-    let why = why.or_else(|| shrink_held_by(world, hours).filter(|_| wanted < members))?;
+    // Only the orchestrator's core knows how much is unsaved, so this allows for the most.
+    let why = why.or_else(|| shrink_held_by(world, hours, SAVE_INTERVAL).filter(|_| wanted < members))?;
     Some(format!("autoscale doesn't take it to {wanted} members now, because {why}"))
 }

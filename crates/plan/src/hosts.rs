@@ -44,7 +44,9 @@ impl<'a> HostNeeds<'a> {
         {
             let name = snapshot.cluster.name();
             let mut world = World::new(&snapshot, pinged.get(name), now);
-            let has_all_copies = world.observation.is_some_and(|seen| seen.short_shards.is_empty());
+            // A cluster that has no shards yet still needs its members.
+            let has_all_copies =
+                world.observation.is_some_and(|seen| seen.shards.total > 0 && seen.short_shards.is_empty());
             for member in world.members.values_mut() {
                 let is_replaced =
                     has_all_copies && member.view.is_some_and(|view| !view.up && view.replicas == 0);

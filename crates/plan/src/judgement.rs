@@ -148,8 +148,12 @@ fn retiring_hosts(world: &World) -> Vec<Wait> {
         .helped_by(format!("ebb label {}", Vec::from_iter(unselected.into_iter().chain(labels)).join(" ")))
     });
     let stranded = (!stranded.is_empty()).then(|| {
-        Wait::on(format!("a new request to leave {}, since its rollout or change has ended", list(&stranded)))
-            .helped_by(format!("ebb retire {}", Vec::from_iter(stranded).join(" ")))
+        let (hosts, words) = (list(&stranded), Vec::from_iter(stranded).join(" "));
+        // Somebody has just kept these members, so the advice doesn't remove them.
+        Wait::on(format!(
+            "a new request to leave {hosts} with `ebb retire`, or to keep those hosts, since its rollout or change has ended"
+        ))
+        .helped_by(format!("ebb retire --undo {words}"))
     });
     due.into_iter().chain(stranded).chain(unselected).collect()
 }

@@ -89,6 +89,9 @@ impl FromStr for DrainRate {
         if text.eq_ignore_ascii_case("auto") {
             return Ok(DrainRate::Auto);
         }
+        if ["Kb/s", "Mb/s", "Gb/s", "Kib/s", "Mib/s", "Gib/s"].iter().any(|unit| text.ends_with(unit)) {
+            return Err(format!("{text:?} is in bits; write an eighth of it in bytes, as in 50MiB"));
+        }
         let size = text.trim_end_matches("/s");
         match size.parse() {
             Ok(Size(0)) => {

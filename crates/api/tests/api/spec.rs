@@ -57,6 +57,7 @@ fn a_small_size_needs_its_unit() {
         ("volumeSize: 500", "volumeSize: 500 has no unit"),
         ("volumeSize: 1.5", "volumeSize: 1.5 has no unit"),
         ("drainRate: 50/s", "drainRate: 50 has no unit"),
+        ("drainRate: 100Mb/s", "is in bits"),
         ("config: {cacheSize: '512'}", "cacheSize: 512 has no unit"),
     ] {
         assert_rejected(document("db", &format!("  members: 9\n  {line}")), &["line 7", key, "MiB"]);

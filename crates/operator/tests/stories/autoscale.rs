@@ -94,6 +94,19 @@ fn nothing_but_a_whole_day_of_health_counts_as_low_use() {
 }
 
 #[test]
+fn a_gap_in_the_present_hour_counts_as_in_any_other() {
+    for (minutes, members) in [(4, 6), (8, 15)] {
+        let mut model = loaded("members: 15, autoscale: {min: 6, max: 20}, window: any", 0.1);
+        model.ask(pause(true));
+        model.watch_for(DAY + 2 * HOUR + HOUR / 6);
+        model.skip(Duration::from_mins(minutes));
+        model.ask(pause(false));
+        model.run_for(30);
+        assert_eq!(size(&model), members, "after {minutes} minutes");
+    }
+}
+
+#[test]
 fn it_shrinks_no_cluster_that_is_paused_degraded_or_without_a_window() {
     let mut model = idle();
     model.watch_for(DAY + HOUR - Duration::from_secs(60));

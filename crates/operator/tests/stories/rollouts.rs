@@ -223,6 +223,7 @@ fn a_cancelled_retirement_keeps_its_leavers_and_holds_up_no_later_rollout() {
 
     roll_out(&mut model, on_all(Action::Scale(size(17))), 0);
     model.assert_waits_on("a new request to leave a-1");
+    assert_eq!(model.status().blockers[0].help.as_deref(), Some("ebb retire --undo a-1"));
     model.run_until("the rollout's end", |model| state(model) == RolloutState::Done);
     assert_eq!(model.members().len(), 17);
     model.assert_waits_on("a new request to leave a-1");

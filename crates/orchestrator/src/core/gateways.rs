@@ -43,6 +43,8 @@ impl Transaction<'_> {
             let wanted = match host.gateway.seal {
                 None => Some(Seal { id: Default::default(), since: now, maintenance_until, boot }),
                 Some(seal) if maintenance_until.is_some() && maintenance_until != seal.maintenance_until => {
+                    // A restart stays on record when the longest of several maintenances is ended.
+                    let boot = seal.boot.filter(|_| maintenance_until < seal.maintenance_until).or(boot);
                     Some(Seal { maintenance_until, boot, ..seal })
                 }
                 Some(seal) if host.is_overdue(now) => {

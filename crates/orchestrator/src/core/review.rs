@@ -61,7 +61,8 @@ impl Transaction<'_> {
             return None;
         }
         self.check_no_request_is_missed().ok()?;
-        let (snapshot, hours) = (self.objects().snapshot(name)?, self.objects().hours_of(name));
+        let snapshot = self.objects().snapshot(name)?;
+        let hours = (self.objects().hours_of(name), self.core.meters.watched_since_the_save(name));
         let (why, is_held) = match ebb_plan::autoscale(&snapshot, observed.get(name)?, hours, self.now.wall)?
         {
             Resizing::Stuck(why) => (why, false),

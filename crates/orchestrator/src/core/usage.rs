@@ -39,6 +39,10 @@ struct Meter {
 }
 
 impl Meters {
+    pub(super) fn watched_since_the_save(&self, name: &str) -> Duration {
+        self.clusters.get(name).map(|it| it.watched).unwrap_or_default()
+    }
+
     pub fn note(&mut self, host: &str, report: ProcessorReport, now: Time) {
         self.reports.insert(host.into(), (now, report));
     }

@@ -111,6 +111,19 @@ fn a_restart_before_a_shorter_maintenance_lifts_no_seal() {
 }
 
 #[test]
+fn a_restart_in_two_maintenances_still_counts_once_the_longer_is_ended() {
+    let mut story = Story::with_cluster();
+    story.report_boot_of_a(1);
+    story.maintain_a_as("ana", 3);
+    story.maintain_a_as("bo", 600);
+    story.report_boot_of_a(2);
+    story.maintain_a_as("bo", 0);
+    assert!(story.gateway("a-1").seal.is_some());
+    story.pass(10, &[]);
+    assert_eq!(story.gateway("a-1").seal, None);
+}
+
+#[test]
 fn a_report_about_an_earlier_seal_counts_for_nothing() {
     let mut story = Story::with_cluster();
     let first = story.maintain_a(60);

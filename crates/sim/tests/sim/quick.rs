@@ -115,7 +115,6 @@ fn an_old_store_does_not_let_the_seeds_first_log_lead_emptied_members() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
 fn a_new_clusters_third_zone_is_not_spared_while_its_member_is_cut_off() {
     assert_eq!(ebb_sim::run(920016140).err(), None);
 }

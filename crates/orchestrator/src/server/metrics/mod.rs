@@ -246,7 +246,8 @@ fn database(sheet: &mut Sheet, status: &Status) {
 /// Each member says whether it hears from its host's gateway.
 fn gateways_up(sheet: &mut Sheet, objects: &Objects, status: &Status, answers: &Answers) {
     let mut hosts = BTreeMap::<_, bool>::new();
-    for (member, volume) in objects.volumes_of(&status.name) {
+    // No gateway serves a cluster that is being restored.
+    for (member, volume) in objects.volumes_of(&status.name).filter(|_| status.restore.is_none()) {
         if let Some(answer) = answers.get(&member) {
             *hosts.entry((&volume.host, &volume.zone)).or_default() |= answer.value.metrics.gateway.is_some();
         }
