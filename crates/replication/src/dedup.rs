@@ -17,7 +17,7 @@
 //! until the list is full. One that is too high is refused and not lowered, since all copies of a request must have the same.
 //!
 //! A gateway has its bulky dedup records dropped. If it falls silent, the primary drops them. It keeps the last number,
-//! since the gateway may only be frozen.
+//! since the gateway may only be frozen. While nothing commits, the primary turns requests away unheard, so that time is no silence.
 //!
 //! If `ebb recover` gives up rows of a slot, its list is *restarted*: emptied, and marked so for good. Any session may have
 //! had a seat there, so a new one goes only to a request of which no other copy can have run.
@@ -80,6 +80,8 @@ pub(crate) struct DedupRecords {
     /// How long this primary has listened. Sessions are heard on this clock.
     listened: Time,
     swept_at: Time,
+    /// The log's last entry then. That clock stands still until this is committed.
+    swept_index: u64,
 }
 
 /// What is left of one sweep, in all shards together. Rows may be large, so a count of them is not enough.
@@ -174,10 +176,12 @@ impl DedupRecords {
                 && number <= last
                 && Guard::Receipts.holds()
             {
+                // No copy will run or get a reply, so the gateway needn't keep its client waiting.
+                let forgotten = Recall::Forgotten { newest: stamp.session.generation.saturating_sub(1) };
                 let Ok(found) = cells.binary_search_by_key(&number, |cell| cell.number) else {
-                    return Ok(if Guard::LateCopies.holds() { Recall::Unknown } else { Recall::Due });
+                    return Ok(if Guard::LateCopies.holds() { forgotten } else { Recall::Due });
                 };
-                return Ok(stored.dedup_record(seat, cells[found])?.map_or(Recall::Unknown, Recall::Ran));
+                return Ok(stored.dedup_record(seat, cells[found])?.map_or(forgotten, Recall::Ran));
             }
         }
         if list.is_restarted && last == 0 && stamp.turn.is_some_and(|turn| turn.is_repeat) {
@@ -270,7 +274,10 @@ impl DedupRecords {
         now: Time,
         budget: &mut Budget,
     ) -> Vec<Effect> {
-        self.listened += now.saturating_sub(std::mem::replace(&mut self.swept_at, now)).min(LONGEST_GAP);
+        if store.state(shard).committed >= self.swept_index {
+            self.listened += now.saturating_sub(self.swept_at).min(LONGEST_GAP);
+            (self.swept_at, self.swept_index) = (now, index - 1);
+        }
         let (mut rows, now) = (Vec::new(), self.listened);
         let is_silent = |heard: Time| now.saturating_sub(heard) > SILENCE;
         while is_silent(Time::ZERO) {

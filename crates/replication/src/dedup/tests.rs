@@ -11,13 +11,20 @@ struct Primary {
     dedup_records: DedupRecords,
     features: Features,
     now: Time,
+    is_stalled: bool,
 }
 
 impl Primary {
     fn new() -> Self {
         let store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
 
-        Self { store, dedup_records: DedupRecords::default(), features: Features::default(), now: Time::ZERO }
+        Self {
+            store,
+            dedup_records: DedupRecords::default(),
+            features: Features::default(),
+            now: Time::ZERO,
+            is_stalled: false,
+        }
     }
 
     fn recall(&mut self, stamp: Stamp) -> Recall {
@@ -48,6 +55,9 @@ impl Primary {
 
     fn sweep(&mut self, has_time: &dyn Fn() -> bool) {
         let position = Position { epoch: 1, index: self.store.state(SHARD).log.last().index + 1 };
+        if !self.is_stalled {
+            self.store.commit(SHARD, position.index - 1);
+        }
         let (entry, budget) = ((SHARD, position.index), &mut Budget::new(has_time));
         let rows = self.dedup_records.sweep(&mut self.store, entry, 0..=16_383, self.now, budget);
         self.store.append(SHARD, &[Entry::with_dedup_records(position, &[], None, &rows)]);
@@ -85,7 +95,7 @@ fn every_open_request_gets_its_own_reply_before_its_commit_and_after_a_failover(
             assert!(primary.recall(stamp(1, number, 1)) == Recall::Ran(dedup_record.clone().unwrap()));
         }
         // It was given up, and later ones have run.
-        assert_eq!(primary.recall(stamp(1, 12, 1)), Recall::Unknown);
+        assert_eq!(primary.recall(stamp(1, 12, 1)), Recall::Forgotten { newest: 0 });
         primary.fail_over();
     }
 }
@@ -120,7 +130,7 @@ fn a_new_request_does_without_dedup_records_in_a_hole_and_none_that_ran_runs_aga
         for _ in 0..2 {
             assert_eq!(
                 [1, 2, 3].map(|number| primary.recall(repeat(1, number))),
-                [const { Recall::Unknown }; 3]
+                [const { Recall::Forgotten { newest: 0 } }; 3]
             );
             assert_eq!(primary.recall(repeat(1, 4)), Recall::Ran(reply("fourth").unwrap()));
             assert_ne!(primary.recall(repeat(2, 1)), Recall::Due);
@@ -157,7 +167,7 @@ fn large_replies_go_when_their_gateway_says_so() {
     assert!(primary.fail_over() > 2_000_000);
     primary.run(stamp(1, 21, 21), None);
     assert!(primary.fail_over() < 200);
-    assert_eq!(primary.recall(stamp(1, 3, 1)), Recall::Unknown);
+    assert_eq!(primary.recall(stamp(1, 3, 1)), Recall::Forgotten { newest: 0 });
 }
 
 #[test]
@@ -179,10 +189,20 @@ fn a_silent_gateways_replies_go_and_its_requests_never_run_again() {
         assert!(primary.fail_over() < 200);
         assert_eq!(
             [7, 20].map(|number| primary.recall(stamp(1, number, 1))),
-            [Recall::Unknown, Recall::Unknown]
+            [const { Recall::Forgotten { newest: 0 } }; 2]
         );
         primary.run(Stamp { after: 20, ..stamp(1, 21, 1) }, reply(OK));
     }
+}
+
+#[test]
+fn replies_outlast_any_time_in_which_nothing_commits() {
+    let mut primary = Primary { is_stalled: true, ..Primary::new() };
+    primary.run(stamp(1, 1, 1), reply(vec![1; 256]));
+    primary.wait(3 * SILENCE);
+    primary.is_stalled = false;
+    primary.wait(SILENCE / 2);
+    assert_eq!(primary.recall(stamp(1, 1, 1)), Recall::Ran(reply(vec![1; 256]).unwrap()));
 }
 
 #[test]
@@ -323,7 +343,10 @@ fn the_rows_of_the_first_format_are_read_and_swept() {
     primary.wait(2 * SILENCE);
     assert!(primary.fail_over() < 2000);
     let recalls = [of(9, 1), of(13, 5), of(80, 1)].map(|stamp| primary.recall(stamp));
-    assert_eq!(recalls, [Recall::Forgotten { newest: 80 }, Recall::Unknown, Recall::Ran(reply(OK).unwrap())]);
+    assert_eq!(
+        recalls,
+        [Recall::Forgotten { newest: 80 }, Recall::Forgotten { newest: 12 }, Recall::Ran(reply(OK).unwrap())]
+    );
 }
 
 #[test]
