@@ -7,7 +7,7 @@
 //! request with a long reply takes two steps. The first changes nothing and gives the gateway the reply, as a
 //! *preview*. The second takes effect if the reply is still the same, and its dedup record has only a digest. Any shard
 //! tries that once with a huge reply, or one for which the gateway may have no room, but stores one that has changed
-//! meanwhile, which may never stop changing.
+//! meanwhile, which may never stop changing. One that has outgrown its preview, and so its room at the gateway, gets another.
 //!
 //! A reply that shows the time is never the same twice. So a full shard compares a run that has read the clock by its reply
 //! and by its [`Footprint`] in turn. The shard gives up after a few mismatches, since both may show the time.
@@ -18,7 +18,7 @@ use bytes::{Bytes, BytesMut};
 use ebb_gateway::wire::Verdict;
 use ebb_protocol::guard::Guard;
 use ebb_protocol::operation::{
-    DedupRecord, DedupRecords, Fenced, Keys, Operation, Outcome, Recall, SMALL_REPLY_BYTES, Stamp,
+    DedupRecord, DedupRecords, Fenced, Keys, Operation, Outcome, Recall, SMALL_REPLY_BYTES, Stamp, Turn,
 };
 use ebb_protocol::store::ReadError;
 use ebb_resp::{Reply, Spending};
@@ -34,6 +34,9 @@ const HUGE_REPLY_BYTES: usize = ebb_protocol::slots::MAX_VALUE_BYTES + (1 << 20)
 const MOST_MISMATCHES: u64 = 0b11;
 /// The next bits stand for what the run has read. They only tell whether a mismatch is due to the time.
 const READS_BITS: u64 = 0xfff << 2;
+
+/// The low bits of any other preview's digest give its size, rounded up by an eighth at most.
+const SIZE_BITS: u64 = 0xff;
 
 /// What a member needs to know of a client's request, beyond what replication does.
 pub trait Command: Operation {
@@ -212,8 +215,7 @@ impl<C: Command> Forwarded<C> {
         }
         if let Some(turn) = turn
             && let Some(whole @ DedupRecord::Reply(reply)) = &dedup_record
-            && (self.is_shard_full() && whole.is_bulky()
-                || reply.len() > if turn.wants_preview { SMALL_REPLY_BYTES } else { HUGE_REPLY_BYTES })
+            && (self.is_shard_full() && whole.is_bulky() || reply.len() > longest_without_a_preview(turn))
         {
             match self.compare(turn.previewed, reply, footprint.flatten()) {
                 Comparison::Matches(digest) => dedup_record = Some(DedupRecord::AsPreviewed(digest)),
@@ -276,10 +278,13 @@ impl<C: Command> Forwarded<C> {
 
     fn compare(&self, previewed: Option<u64>, reply: &[u8], footprint: Option<Digests>) -> Comparison {
         let Some(footprint) = footprint else {
-            let digest = xxh3_64(reply);
+            let size = (0..SIZE_BITS).find(|size| reply.len() <= previewed_bytes(*size)).unwrap_or(SIZE_BITS);
+            let digest = xxh3_64(reply) & !SIZE_BITS | size;
             return match previewed {
                 Some(previewed) if previewed == digest => Comparison::Matches(digest),
-                Some(_) if !self.is_shard_full() => Comparison::Store,
+                Some(previewed) if !self.is_shard_full() && reply.len() <= previewed_bytes(previewed) => {
+                    Comparison::Store
+                }
                 _ => Comparison::Preview(digest),
             };
         };
@@ -326,6 +331,19 @@ pub(super) fn may_have_run<C: Command>(stamp: &Stamp, command: Option<&C>) -> bo
     stamp.turn.is_some_and(|turn| turn.is_repeat) || command.is_some_and(C::has_token)
 }
 
+fn previewed_bytes(digest: u64) -> usize {
+    let size = (digest & SIZE_BITS) as usize;
+    (8 + size % 8) << (size / 8)
+}
+
+fn longest_without_a_preview(turn: Turn) -> usize {
+    match turn.previewed {
+        _ if turn.wants_preview => SMALL_REPLY_BYTES,
+        Some(digest) => previewed_bytes(digest).clamp(SMALL_REPLY_BYTES, HUGE_REPLY_BYTES),
+        None => HUGE_REPLY_BYTES,
+    }
+}
+
 fn verdict(dedup_record: DedupRecord) -> Verdict {
     match dedup_record {
         DedupRecord::Reply(reply) => Verdict::Done(reply),
@@ -339,7 +357,7 @@ mod tests {
     use std::time::Duration;
 
     use ebb_protocol::expiry::Now;
-    use ebb_protocol::operation::{Lifetime, Serials, Session, Turn};
+    use ebb_protocol::operation::{Lifetime, Serials, Session};
     use ebb_protocol::store::KeyPage;
     use ebb_protocol::token::Token;
     use ebb_protocol::value::{Part, Value};
@@ -572,7 +590,22 @@ mod tests {
             |previewed| Forwarded { slot_room: None, ..on_a_full_shard(previewed) }.run_once(&mut shard);
         let Ok(Verdict::Preview { digest, .. }) = run(None) else { panic!("it is previewed") };
         assert!(run(Some(digest)) == Ok(Verdict::AsPreviewed(digest)));
-        assert!(matches!(run(Some(!digest)), Ok(Verdict::Done(_))));
+        assert!(matches!(run(Some(digest ^ !SIZE_BITS)), Ok(Verdict::Done(_))));
+    }
+
+    #[test]
+    fn a_reply_that_has_outgrown_its_preview_is_previewed_again_and_any_other_is_stored() {
+        let (mut shard, mut previewed) = (Shard::default(), None);
+        let mut is_stored = |length| {
+            shard.value = Some(vec![1; length].into());
+            let mut request = Forwarded { slot_room: None, ..on_a_full_shard(previewed) };
+            request.stamp.turn.as_mut().unwrap().wants_preview = previewed.is_none();
+            if let Verdict::Preview { digest, .. } = request.run_once(&mut shard).unwrap() {
+                previewed = Some(digest);
+            }
+            shard.is_deleted
+        };
+        assert_eq!([5000, 6000, 8_000_000, 8_000_001].map(&mut is_stored), [false, false, false, true]);
     }
 
     #[test]
