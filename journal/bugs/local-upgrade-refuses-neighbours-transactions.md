@@ -8,6 +8,6 @@
 
 **Fix.** A local gateway's roll call waits up to 400 ms for the receipt, and then reads the successor's file. So its answer names the successor's note, and the asker asks there too. Without that reading, a watch that was cut at the successor could be missed. An inquiry that has waited in vain for a local gateway begins once more, which is as safe as if it had begun later.
 
-**Cost.** One more round trip behind the half second that a dead local gateway already costs. A host's gateway has the same address as its successor, so neither step applies, and its upgrade can still get a first transaction on a watched slot refused, as in 0.6.0. Only one of its two processes answers an inquiry, and that one cannot vouch for the watches of the other. `host_upgrade_refuses_a_neighbours_transaction` shows that, and is expected to fail.
+**Cost.** One more round trip behind the half second that a dead local gateway already costs. A host's gateway has the same address as its successor, and [needed a fix of its own](host-upgrade-refuses-neighbours-transactions.md).
 
 **Tests.** The script of this name, and `an_inquiry_follows_a_watch_to_a_local_gateways_successor`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open. It needs a transaction in the moment at which the gateway has two processes.
 """A live upgrade closes no connection, so no watch is lost, and nobody's transaction should be refused for one.
 
 A redis-py connection has a WATCH open at a host's gateway, through upgrades to a copy of this program and their rollbacks.

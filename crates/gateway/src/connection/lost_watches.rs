@@ -312,7 +312,7 @@ impl<S> Connection<S> {
         since: Time,
     ) -> bool {
         let end = self.end_of_patience(since);
-        self.watching.inquired[1].be_patient_until(end);
+        self.watching.inquired.iter_mut().for_each(|it| it.be_patient_until(end));
         let subject = (self.callers(backend.source()), slot_of(transaction));
         let may_switch = self.follows_redirects() && !self.current_library().is_pooled;
         self.watching.inquired[0].is_past_suspicion = self.watching.has_had_a_transaction() && !may_switch;

@@ -50,6 +50,8 @@ pub(super) struct LastPipeline {
     /// Of the latest part, among the connection's bytes.
     part: Range<u64>,
     part_began: Time,
+    /// How much older that part is than this process, whose clock can't date it.
+    part_age_at_start: Duration,
     /// Of the latest part's first command.
     first_end: u64,
     /// The next request that starts begins another part.
@@ -87,6 +89,10 @@ impl LastPipeline {
         self.part.end - self.part.start <= WHOLE_SEND_BYTES as u64
     }
 
+    fn part_age(&self, now: Time) -> Duration {
+        now.saturating_sub(self.part_began) + self.part_age_at_start
+    }
+
     pub fn has_one_command(&self) -> bool {
         self.part.end == self.first_end
     }
@@ -110,7 +116,7 @@ impl LastPipeline {
                 (self.writes[1], self.kept_since) = (latest, since);
             }
             (self.part.start, self.part_began, self.first_end) = (self.part.end, since, end);
-            self.was_answered_late = false;
+            (self.was_answered_late, self.part_age_at_start) = (false, Duration::ZERO);
         }
         self.part.end = self.part.end.max(end);
     }
@@ -326,9 +332,8 @@ impl<S> Connection<S> {
         if pipeline.count() == 0 || self.has_been_idle(now) {
             return None;
         }
-        // A successor's clock can't date a part that is older than its process.
-        let may_have_timed_out = pipeline.was_answered_late
-            || self.is_answered_late() && now > pipeline.part_began + self.library.patience.usual;
+        let may_have_timed_out = (pipeline.was_answered_late || self.is_answered_late())
+            && pipeline.part_age(now) > self.library.patience.usual;
         let has_ended = self.has_hung_up || self.is_ending;
         let is_missed = self.has_left
             || !self.is_idle()
@@ -356,12 +361,13 @@ impl<S> Connection<S> {
         let pipeline = std::mem::take(&mut self.last_pipeline);
         let matters = pipeline.count() > 0 || pipeline.may_be_cut;
         (matters && !self.has_been_idle(now)).then(|| {
+            let part_began_ago = pipeline.part_age(now);
             Box::new(PassedPipeline {
                 writes: pipeline.writes.concat(),
                 recent: pipeline.recent(self.last_read),
                 earlier: LastPipeline::heads(pipeline.earlier, self.last_read),
                 part_bytes: pipeline.part.end - pipeline.part.start,
-                part_began_ago: now.saturating_sub(pipeline.part_began),
+                part_began_ago,
                 may_be_cut: pipeline.may_be_cut,
                 was_answered_late: pipeline.was_answered_late || self.is_answered_late(),
             })
@@ -378,6 +384,7 @@ impl<S> Connection<S> {
             earlier: passed.earlier.into_iter().map(|writes| (writes, now)).collect(),
             part: 0..passed.part_bytes,
             part_began: now.saturating_sub(passed.part_began_ago),
+            part_age_at_start: passed.part_began_ago.saturating_sub(now),
             may_be_cut: passed.may_be_cut,
             was_answered_late: passed.was_answered_late,
             ..LastPipeline::default()
@@ -425,5 +432,25 @@ mod tests {
         assert_eq!(remembered([(100, 0, 7); 4]), [7; 4]);
         assert_eq!(remembered([(100, 0, 7); 20]), [7; 2]);
         assert_eq!(remembered([(100, 0, 1), (100, 0, 2), (100, 31, 3)]), [2, 3]);
+    }
+
+    #[test]
+    fn a_successor_takes_a_close_for_a_timeout_only_if_the_late_part_is_old_enough() {
+        for (age, is_missed) in [(1, false), (60, true)] {
+            let (mut connection, now) = (Connection::new((), 1, Time::ZERO), Time::from_millis(100));
+            let part_began_ago = Duration::from_secs(age);
+            let passed = PassedPipeline {
+                writes: vec![7],
+                part_began_ago,
+                was_answered_late: true,
+                ..Default::default()
+            };
+            connection.inherit_pipeline(passed, now);
+            connection.has_hung_up = true;
+            assert_eq!(
+                connection.take_missed_writes([10, 0, 0, 1].into(), |()| false, now).is_some(),
+                is_missed
+            );
+        }
     }
 }

@@ -3,6 +3,8 @@
 //! The two have one address, so neither can ask the other. They share their folder instead. Each reads the other's notes
 //! before it answers for the gateway. A watch that is passed on counts as cut, until the successor has spread a note of its
 //! own and left a *receipt*. So it is still known of if the successor dies or drops it.
+//!
+//! Neither can vouch for the other's watches. So an inquiry waits until those have arrived, or its own connection has moved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -57,6 +59,10 @@ impl Division {
         !self.is_divided || self.readings_ended >= reading
     }
 
+    pub fn is_passing_on(&self) -> bool {
+        self.expects_receipts
+    }
+
     pub fn awaits_receipts(&self, now: Time) -> bool {
         self.passed.values().any(|it| now < it.until)
     }
@@ -92,6 +98,12 @@ impl Notes {
         };
         self.division.awaits_receipts(now)
             && self.losses(caller, slot).iter().any(|it| is_on_its_way(it.number))
+    }
+
+    /// Whether another process at this address has noted any of these watches, and so may have them still.
+    pub(super) fn lacks_some_watches(&self, (caller, slot): (Caller, Option<u16>)) -> bool {
+        let mut notes = self.kept_for(caller).map(|kept| &kept.note);
+        self.division.is_divided && notes.any(|it| it.author.gateway == self.me.gateway && it.concerns(slot))
     }
 
     /// For a connection that has come from the predecessor, with the watches that are now noted here.

@@ -43,7 +43,7 @@ pub struct Inquired {
     /// By when the transaction must be answered. New rounds may be tried until then.
     patient_until: Time,
     overtime: Option<Overtime>,
-    /// The local gateways whose silence has caused a new round.
+    /// The authors whose silence has caused a new round.
     outwaited: BTreeSet<Author>,
 }
 
@@ -107,8 +107,9 @@ impl Notes {
     }
 
     /// An upgrade gives a local gateway a new address. So a silent one may have passed its watches on and ended since the
-    /// holders answered. This is true once for each.
-    fn has_outwaited_a_guest(
+    /// holders answered. A host's gateway has two processes at one address then, and the wrong one may have answered. This is
+    /// true once for each.
+    fn may_have_missed_an_author(
         &self,
         (caller, slot): (Caller, Option<u16>),
         inquired: &mut Inquired,
@@ -116,11 +117,13 @@ impl Notes {
         now: Time,
     ) -> bool {
         let (round, before) = (&self.rounds[&number], inquired.outwaited.len());
-        if caller.is_anywhere() && now >= round.began + ANSWER_WITHIN {
-            let authors = self.kept_for(caller).filter(|it| it.note.concerns(slot)).map(|it| it.note.author);
-            let silent = authors.filter(|it| token_at(it.gateway).is_some() && !round.answered.contains(it));
-            inquired.outwaited.extend(silent);
-        }
+        let has_waited = caller.is_anywhere() && now >= round.began + ANSWER_WITHIN;
+        let may_be_missed = |author: &Author| match token_at(author.gateway) {
+            Some(_) => has_waited,
+            None => round.answered.iter().any(|it| it.gateway == author.gateway),
+        };
+        let authors = self.kept_for(caller).filter(|it| it.note.concerns(slot)).map(|it| it.note.author);
+        inquired.outwaited.extend(authors.filter(|it| !round.answered.contains(it) && may_be_missed(it)));
         inquired.outwaited.len() > before
     }
 
@@ -176,7 +179,9 @@ impl Notes {
         let has_failed = !unmet.is_empty() && now >= since + QUORUM_WITHIN;
         // A transaction waits for the members that carry a local gateway's letters, as any write waits for members.
         let is_worth_a_new_round = has_failed && self.is_local()
-            || unmet.is_empty() && self.has_outwaited_a_guest((caller, slot), inquired, number, now);
+            || self.awaits_a_receipt((caller, slot), now)
+            || self.lacks_some_watches((caller, slot))
+            || unmet.is_empty() && self.may_have_missed_an_author((caller, slot), inquired, number, now);
         if is_worth_a_new_round && now < inquired.patient_until {
             inquired.overtime.get_or_insert(Overtime { since, is_over: false });
             self.rounds.remove(&number);

@@ -710,6 +710,39 @@ fn a_divided_gateway_answers_only_once_it_has_read_the_other_processs_notes() {
 }
 
 #[test]
+fn an_inquiry_waits_for_a_watch_that_is_on_its_way_to_a_hosts_next_process() {
+    for (asker, arrival) in
+        [0, 1].into_iter().flat_map(|it| [(it, SocketState::Open), (it, SocketState::Reset)])
+    {
+        let (mut cluster, mut line) = (Cluster::new(), Line::default());
+        let _old_watch = cluster.watch(0, 7);
+        let old = cluster.notes(0).me;
+        cluster.restart(0);
+        cluster.running.get_mut(&0).unwrap().set_divided(true);
+        let attempt = Attempt { callers: callers(1), ..cluster.attempt() };
+        let mut has_inquired = |cluster: &mut Cluster| {
+            cluster.step();
+            let (now, saved) = (cluster.now, vec![(old, cluster.disks[&old].clone())]);
+            if let Some(reading) = cluster.notes(0).begin_exchange(now).reading {
+                cluster.notes(0).end_reading(reading, saved, now);
+            }
+            let moves = cluster.running.get_mut(&asker).unwrap();
+            moves.has_inquired((attempt.callers, attempt.slot), (&mut line.1, &Weak::new()), now)
+        };
+        assert!((0..10).all(|_| !has_inquired(&mut cluster)));
+
+        let (watcher, socket) = watcher();
+        *socket.lock().unwrap() = arrival;
+        let _watch = cluster.watch_by(Arc::downgrade(&watcher), 0, 7);
+        cluster.disks.insert(old, Vec::new());
+        while !has_inquired(&mut cluster) {}
+        let (now, moves) = (cluster.now, cluster.running.get_mut(&asker).unwrap());
+        let verdict = moves.check_for_lost_watches(&attempt, (&mut line.0, &mut line.1), now);
+        assert_eq!(verdict.is_err(), arrival == SocketState::Reset, "at {asker}");
+    }
+}
+
+#[test]
 fn a_file_that_is_behind_its_author_ends_no_note() {
     let (mut cluster, holder) = (Cluster::new(), *holders_of(callers(0)[1]).first().unwrap());
     let _watch = cluster.watch(GATEWAYS - 1, 7);

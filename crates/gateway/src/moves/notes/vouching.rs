@@ -54,7 +54,7 @@ pub(super) struct RollCall {
     until: Time,
     /// While another process has some of the connections, it waits for this reading of that one's notes.
     reading: u64,
-    /// A local gateway's successor has another address, so an asker that learns of its note can ask it too.
+    /// An asker that learns of the successor's note asks there too.
     awaits_a_receipt: bool,
     /// `None` before the first poll. Later ones leave out the connections that have ended since, or it might never end.
     doubted: Option<Vec<Watch>>,
@@ -126,14 +126,20 @@ impl Notes {
                 .take()
                 .unwrap_or_else(|| polled.entry(call.subject).or_insert_with(poll).clone());
             doubted.retain(|watch| !call.asker.owns(watch) && watch.is_in_doubt());
-            let awaits_a_receipt = self.is_local()
-                && matches!(call.asker, Asker::Gateway(_))
-                && self.awaits_a_receipt(call.subject, now);
+            let awaits_a_receipt = self.awaits_a_receipt(call.subject, now);
             // The answer must name the successor's note, which was saved before the receipt was given.
             if std::mem::replace(&mut call.awaits_a_receipt, awaits_a_receipt) && !awaits_a_receipt {
                 call.reading = self.division.ask_for_a_reading();
             }
             let has_read = self.division.has_read(call.reading);
+            // A predecessor will never have its successor's watches, and another gateway's inquiry doesn't move there.
+            let may_get_them = !(self.division.is_passing_on() && matches!(call.asker, Asker::Gateway(_)));
+            if now < call.until && may_get_them && self.lacks_some_watches(call.subject) {
+                self.division.ask_for_a_reading();
+                // The sockets that arrive meanwhile must be polled too.
+                self.roll_calls.push(RollCall { doubted: None, ..call });
+                continue;
+            }
             if now < call.until && (awaits_a_receipt || !has_read || !doubted.is_empty()) {
                 self.roll_calls.push(RollCall { doubted: Some(doubted), ..call });
                 continue;
