@@ -1,6 +1,6 @@
 # A seal leaves an idle ioredis connected
 
-**Open.** It costs availability. No answer was wrong.
+**Fixed for new addresses, and open for some seconds after a move.** It costs availability. No answer was wrong.
 
 **Found by** `idle_clients`, which passes with release 0.5.0.
 
@@ -28,6 +28,12 @@ The same held for 3 s after the address was moved.
 - Have the endpoint tell the gateway of each ioredis that it sends there, and subtract those as stopovers are. This looks right, but needs a new message. A client that takes a map and never connects
   would then cancel a strandable neighbour, so it needs tests of its own.
 
+**The fix.** A gateway that has just started takes it that it was away, and so showed every address its standby as a spare. But an entry of the table comes with a map that is at least as new. So an address
+whose first entry came after a change of gateways can't have been sent by the ranking before it, and that ranking now gives it no spare. Its requests still wait for that gateway. This covers a new cluster, and a new address at any gateway that has restarted.
+
+**Why the rest stays.** After a move, the spare is real. We worked the endpoint's message through: it mostly arrives after the login, so it could only be matched by address and time. An ioredis that takes a map and dies would then get a strandable
+neighbour closed, and that one keeps wrong values. That trades a hang, which `socketTimeout` ends, for a wrong answer. Nothing that ioredis sends shows where its map came from, and it keeps a spare until its next redirect.
+
 **Meanwhile,** set `socketTimeout`. With the manual's 40 s, the call succeeded after 40.3 s.
 
-**Test.** `idle_clients` is expected to fail. It passes if its clients start 8 s later.
+**Test.** `idle_clients`, and `a_gateway_that_has_just_started_shows_its_standby_only_to_addresses_that_may_have_been_there`.

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: ioredis starts within 3 s of the cluster, so the seal leaves its connection open.
 """Stock clients that are idle while their gateway is sealed go on, with no error, after its machine has lost power.
 
 Each makes a call every 10 s. --control leaves the machine on.

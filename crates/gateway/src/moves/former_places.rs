@@ -27,6 +27,11 @@ impl FormerPlaces {
         }
     }
 
+    /// When the address got its first entry, as far as this gateway knows.
+    pub fn added_at(&self, client: Source) -> Option<Time> {
+        self.of(client).filter(|(place, _)| place.is_none()).map(|(_, at)| at).min()
+    }
+
     pub fn of(&self, client: Source) -> impl Iterator<Item = (Option<Place>, Time)> {
         let entries = [Clients::at(client), Clients::group_of(client)];
         entries.into_iter().filter_map(|it| self.0.get(&it)).flatten().copied()
@@ -98,6 +103,16 @@ mod tests {
         assert_eq!(sources(&moves, 11), [address(HASHED)]);
         assert_eq!(moves.spares(CLIENT, true, false, Time::from_secs(11)), []);
         assert_eq!(sources(&moves, 13), []);
+    }
+
+    #[test]
+    fn a_gateway_that_has_just_started_shows_its_standby_only_to_addresses_that_may_have_been_there() {
+        for (first, spares) in [(None, vec![]), (place(2, None), vec![address(4)])] {
+            let mut moves = gateway(2, first);
+            hear(&mut moves, place(2, None), 1);
+            assert_eq!(moves.spares(CLIENT, true, false, Time::from_secs(2)), spares);
+            assert!(sources(&moves, 2).contains(&address(4)));
+        }
     }
 
     #[test]

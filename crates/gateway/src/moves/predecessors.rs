@@ -147,8 +147,10 @@ impl Predecessors {
             .of(client)
             .filter(|(it, at)| is_recent(*at) && (counts_no_entry || it.is_some()));
         let replaced = Vec::from_iter(replaced.map(|(it, _)| it.unwrap_or_default()));
+        // An entry comes with a map that is at least as new, so no gateway has had it beside an older ranking.
+        let added = self.former_places.added_at(client).filter(|_| !counts_no_entry);
         let mut ranked = Vec::new();
-        for (gateways, _) in self.earlier.iter().filter(|(_, at)| is_recent(*at)) {
+        for (gateways, _) in self.earlier.iter().filter(|(_, at)| is_recent(*at) && Some(*at) >= added) {
             ranked.extend(
                 replaced.iter().chain([&place]).filter_map(|it| gateways.choose(client, *it).gateway),
             );
