@@ -29,10 +29,40 @@ The members were too slow for `GETDEL` to show the fourth cause, so only a unit 
 **The price** is errors where there was growth: 146 of the 288 `GET`s got `UNCERTAIN`, and none had before. And only 19 writes that return values go without a preview at a time, where each loop allowed 32. A further one takes a second
 round trip if its reply is over 4 KiB. Short replies take the same path as before, and long ones lose two copies. Neither was timed.
 
-**Two things can still pass the bound, for a moment.** A write whose reply has grown since its preview is always read, as it may be the only copy. And an `MGET` across slots is copied once, while its parts are joined.
-
 **`slow_loaders_fill_the_gateway` doesn't share this cause,** as we had suspected: its replies are short. It passed on a busy machine, three times on one shared core, and with the gateway stopped for 0.3 s in every 1.8. So we didn't see it fail.
 Its known weakness is the [80 ms in which a blocking client must show itself](bugs/kept-greeting-exhausts-the-pool.md), and it now prints enough of each error to tell.
+
+## Large requests
+
+128 transactions of 30 MB still took a gateway past its bound. These are single runs of `large_transactions_pass_the_gateways_bound`, on a crowded machine with eight loops.
+
+| Step | Growth, MiB |
+| --- | --- |
+| Before | 1,552 |
+| Links encode a large request a part at a time, and past 384 MiB only one loop's turn goes on | 924 |
+| The same with 48 clients, with the allocator's purge delay at 1 s and at none | 1,031 and 797 |
+| Digests are taken as a request is encoded, and freed values go back to the kernel | 463 |
+
+The last build grew by 474 MiB with values of 3 KB, and by 432 with values of 7.5 MB from a library that may use the reserve.
+
+**The link's copy** had four possible cures.
+
+| Option | Verdict |
+| --- | --- |
+| Charge each request twice | Halves what a gateway can hold, so more pipelines are refused |
+| Let only so many copies wait on all links | One dead member would hold up every cluster's large requests |
+| Queue the values themselves, without a copy | Short values would still be copied, and the encoder only sees slices |
+| **Share the request, and encode it again for each sixteenth** | Built. A part costs a pass over the arguments, and a sixteenth of the memory |
+
+**Turns.** One turn for the whole process would let one slow sender stop all loops, and needs a fair line among them. So each loop keeps its turn, and only past 384 MiB do they wait for each other.
+
+**A wrong guess** was that the purge delay held the rest, as at members. With none, the gateway still stood at 540 MiB while it was charged under 400. Values of 100 KB from many clients share the allocator's pages of 4 MiB, and a freed one
+serves only its own thread. So the process grew to the sum of its loops' peaks. While a gateway holds over 128 MiB, a freed block of 8 KiB or more now gives its pages back at once. That costs a system call for each, and page faults later.
+
+**An `MGET` across slots** now reserves room for the copy that joins its parts, or gets `UNCERTAIN`. `joined_replies_pass_the_gateways_bound` grew by 569 MiB before and 347 after, with 35 and 42 whole replies of 96.
+
+**A write's reply that had grown since its preview** was always read, as it may be the only copy. Skipping it and asking again would lose the value if the room never came. So the member doesn't run such a write. Eight bits of the preview's
+digest now give its size, and a reply that is over an eighth larger gets a new preview. Sizes only rise, so that ends. The digest means nothing to a gateway, and an earlier member only finds a mismatch. Only a unit test shows this one.
 
 ## An independent test
 

@@ -74,7 +74,7 @@ A senior's clients are now worth 3.6. A member that leaves in another's place ca
 No host can see it. We had left it open because the leader can't tell a blocked client from one that only asks for maps. It needn't: an address with no connection at its gateway loses nothing by a move.
 
 A node names an address to the leader once a library there has asked it for over three maps in 15 s, each naming another gateway. After that word in five different seconds, with no connection reported between, the address is handed on, first to its standby.
-It tries three gateways in ten minutes at most. The word is the one for new addresses, so no message changed. Nameless clients don't count, since scripts poll maps. A client that retries less often than every 4 s isn't noticed.
+It tries three gateways in ten minutes at most. The word is the one for new addresses, so no message changed. Nameless clients don't count, since scripts poll maps. A client that retried less often than every 4 s wasn't noticed, [until a later fix](bugs/client-cut-off-from-its-gateway-is-never-moved.md).
 
 ## Measurements
 

@@ -6,7 +6,6 @@ Default redis-py and ioredis are writing when packets between their machine and 
 They reach every other machine. Each must be writing again within 110 s. With --control that host is cut off from
 everyone, which is the larger fault.
 """
-# Expected to fail: the bug is open.
 
 from writers import *
 

@@ -6,7 +6,6 @@ The control machine is cut off from the hosts, though not from the application. 
 each given all the addresses that `ebb endpoint --all` printed. Each must be writing within 40 s.
 With --control the control machine is cut off from the application too.
 """
-# Expected to fail: the bug is open.
 
 from networks import *
 

@@ -6,7 +6,6 @@ Default redis-py, ioredis and node-redis write through a host whose zone has two
 four and the control machine, though not from the clients. Within 70 s each must be writing again. With --control only
 their gateway's host is cut off.
 """
-# Expected to fail: the bug is open.
 
 from networks import *
 

@@ -2,11 +2,15 @@
 //!
 //! mimalloc goes through a whole page before it uses a freed block again. Where processes share a core, each block has
 //! left the cache by then. The block that was freed last hasn't. See `journal/rooflines-of-requests.md`.
+//!
+//! mimalloc also keeps a freed block for its own thread, so a gateway would grow to the sum of its event loops' peaks. While its
+//! buffers are large, a freed value's pages therefore go straight back to the kernel. See `journal/gateway-memory.md`.
 
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ffi::c_int;
 use std::ptr::null_mut;
 
 use mimalloc::MiMalloc;
@@ -15,6 +19,9 @@ use mimalloc::MiMalloc;
 const STEP: usize = 16;
 const CLASSES: usize = 64;
 const KEPT_BYTES_OF_A_CLASS: usize = 4 << 10;
+/// A smaller block may have no whole page.
+const LEAST_RELEASED_BYTES: usize = 8 << 10;
+const MADV_DONTNEED: c_int = 4;
 
 pub struct Allocator;
 
@@ -71,6 +78,20 @@ impl Drop for Stacks {
     }
 }
 
+/// The caller owns these bytes, and has no further use for them.
+unsafe fn release_pages(block: *mut u8, bytes: usize) {
+    unsafe extern "C" {
+        safe fn getpagesize() -> c_int;
+        fn madvise(address: *mut u8, length: usize, advice: c_int) -> c_int;
+    }
+    let page = getpagesize() as usize;
+    let skipped = block.addr().next_multiple_of(page) - block.addr();
+    // SAFETY: only whole pages inside the block are cleared.
+    unsafe {
+        madvise(block.wrapping_add(skipped), bytes.saturating_sub(skipped) / page * page, MADV_DONTNEED)
+    };
+}
+
 // SAFETY: every block comes from mimalloc. A small one has its class's layout, which serves any request of that class.
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
@@ -87,6 +108,9 @@ unsafe impl GlobalAlloc for Allocator {
         // SAFETY: the caller gives up a block that it got with this layout.
         unsafe {
             if class.is_none_or(|class| STACKS.try_with(|stacks| stacks.push(class, block)) != Ok(true)) {
+                if layout.size() >= LEAST_RELEASED_BYTES && ebb_gateway::server::has_large_buffers() {
+                    release_pages(block, layout.size());
+                }
                 MiMalloc.dealloc(block, class.map_or(layout, layout_of));
             }
         }
@@ -123,6 +147,15 @@ mod tests {
         drop(first);
         let second = std::hint::black_box(Vec::<u8>::with_capacity(1000));
         assert_eq!(second.as_ptr().addr(), address);
+    }
+
+    #[test]
+    fn a_release_clears_whole_pages_and_nothing_around_its_block() {
+        let mut bytes = vec![1; 1 << 20];
+        // SAFETY: that part of the vector is initialized memory whatever it holds.
+        unsafe { super::release_pages(bytes[1001..].as_mut_ptr(), 500_000) };
+        assert!(bytes[..1001].iter().chain(&bytes[501_001..]).all(|byte| *byte == 1));
+        assert_eq!(bytes[250_000], 0);
     }
 
     #[test]

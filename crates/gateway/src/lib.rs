@@ -13,6 +13,7 @@
 
 pub mod block;
 pub mod connection;
+mod digest;
 pub mod forward;
 pub mod hand_over;
 pub mod moves;

@@ -29,6 +29,14 @@ pub struct Forward<O> {
     pub operation: Option<O>,
 }
 
+impl<O> Forward<O> {
+    /// The same copy, with its operation in another form.
+    pub fn carrying<P>(&self, operation: P) -> Forward<P> {
+        let Self { id, stamp, age_micros, sent, .. } = *self;
+        Forward { id, stamp, age_micros, sent, operation: Some(operation) }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
     pub id: CopyId,
@@ -61,7 +69,8 @@ pub enum Verdict {
     Early,
     /// Its gateway may have given it up. A new copy shows that it hasn't.
     Late,
-    /// The slot has forgotten the session for good, or a guest's generation is too high. It would take the one after this.
+    /// The slot has forgotten the session or this request's reply for good, or a guest's generation is too high. It would
+    /// take the generation after this.
     Forgotten {
         newest: u64,
     },

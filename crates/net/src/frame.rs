@@ -1,5 +1,7 @@
 //! Frames: a little-endian `u32` that counts the rest, the format, then one postcard value.
 
+use std::ops::Range;
+
 use bytes::{Buf, BytesMut};
 use ebb_protocol::format;
 use serde::Serialize;
@@ -13,12 +15,13 @@ use crate::{Gate, NetError};
 pub const MAX_FRAME_BYTES: usize = u32::MAX as usize - 1;
 
 pub const LENGTH_BYTES: usize = 4;
+const HEAD_BYTES: usize = LENGTH_BYTES + 1;
 const SMALLEST_READ: usize = 2 << 10;
 const LARGEST_READ: usize = 256 << 10;
 /// An emptied buffer larger than this is freed, so that idle connections stay small.
 const KEPT_BUFFER: usize = 2 * LARGEST_READ;
 /// These frames get a buffer of their own size. Doubling would take up to three times that, and keep it for later ones.
-const SIZED_EXACTLY: std::ops::Range<usize> = KEPT_BUFFER..128 << 20;
+const SIZED_EXACTLY: Range<usize> = KEPT_BUFFER..128 << 20;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FrameError {
@@ -44,6 +47,54 @@ pub fn encode<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) -> Resul
     }
     buffer[start..start + LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
     Ok(())
+}
+
+/// Appends this part of a message's frame, and returns whether the frame ends in it. The message must not change between parts.
+pub fn encode_part<T: Serialize + ?Sized>(
+    message: &T,
+    part: Range<usize>,
+    buffer: &mut Vec<u8>,
+) -> Result<bool, FrameError> {
+    let mut excerpt = Excerpt { part, position: 0, buffer };
+    excerpt.add(&if excerpt.part.start < HEAD_BYTES { head(message)? } else { [0; HEAD_BYTES] });
+    let excerpt = postcard::to_io(message, excerpt)?;
+    Ok(excerpt.position <= excerpt.part.end)
+}
+
+/// What a frame has before its message.
+pub fn head<T: Serialize + ?Sized>(message: &T) -> Result<[u8; HEAD_BYTES], FrameError> {
+    let length = 1 + postcard::serialize_with_flavor(message, postcard::ser_flavors::Size::default())?;
+    check_length(length)?;
+    let mut head = [format::committed(); HEAD_BYTES];
+    head[..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+    Ok(head)
+}
+
+/// Keeps only one part of the bytes that are written to it.
+struct Excerpt<'a> {
+    part: Range<usize>,
+    position: usize,
+    buffer: &'a mut Vec<u8>,
+}
+
+impl Excerpt<'_> {
+    fn add(&mut self, bytes: &[u8]) {
+        let [start, end] =
+            [self.part.start, self.part.end].map(|at| at.saturating_sub(self.position).min(bytes.len()));
+        self.buffer.extend_from_slice(&bytes[start..end]);
+        self.position += bytes.len();
+    }
+}
+
+impl std::io::Write for Excerpt<'_> {
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.add(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
 }
 
 /// The first message in `bytes` and how many bytes it took, or `None` if its frame is incomplete.

@@ -22,6 +22,7 @@ pub struct Join {
     bytes: usize,
     /// The part of those that a shard would count towards the limit on a reply.
     value_bytes: usize,
+    has_failed: bool,
 }
 
 enum Kind {
@@ -60,6 +61,7 @@ impl Request {
             missing: parts.len(),
             bytes: 0,
             value_bytes: 0,
+            has_failed: false,
         };
         (parts, join)
     }
@@ -92,12 +94,19 @@ impl Join {
         self.bytes
     }
 
+    /// How many bytes of values [`Self::add`] would copy if the next part's reply had this size.
+    pub fn bytes_to_copy(&self, bytes: usize) -> usize {
+        let copies = self.missing == 1 && matches!(self.kind, Kind::Values(_)) && !self.has_failed;
+        if copies { self.bytes + bytes } else { 0 }
+    }
+
     /// Takes the reply to one part. The last to come gets the command's.
     pub fn add(&mut self, part: usize, reply: Bytes) -> Option<Bytes> {
         self.value_bytes += value_bytes(&reply);
         let fits = self.value_bytes <= MAX_REPLY_BYTES;
         self.bytes += if fits { reply.len() } else { 0 };
         self.replies[part] = if fits { reply } else { encoded(Reply::error(REPLY_TOO_LARGE)) };
+        self.has_failed |= self.replies[part].starts_with(b"-");
         self.missing -= 1;
         (self.missing == 0).then(|| self.finish())
     }

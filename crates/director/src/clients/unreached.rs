@@ -16,7 +16,8 @@ use crate::facts::View;
 /// An address is unreached once it has asked for maps in this many different seconds, with no connection between. A
 /// gateway reports a connection within a second or two.
 const ASKS: u32 = 5;
-const ASKS_AGAIN_WITHIN: Duration = Duration::from_secs(15);
+/// A library waits up to 10 s for each connection, and may try a few between two maps.
+const ASKS_AGAIN_WITHIN: Duration = Duration::from_secs(40);
 /// At most this many gateways are tried within `REMEMBERED_FOR`.
 const MOST_MOVES: usize = 3;
 const REMEMBERED_FOR: Duration = Duration::from_mins(10);

@@ -57,9 +57,7 @@ pub(super) enum Standing {
 }
 
 pub(super) fn digest(request: &impl serde::Serialize) -> u64 {
-    let mut bytes = Vec::new();
-    ebb_net::frame::encode(request, &mut bytes).expect("a request is smaller than a frame");
-    xxh3_64(&bytes)
+    crate::digest::of_frame(request)
 }
 
 impl<S> Connection<S> {

@@ -31,6 +31,12 @@ impl Joins {
         self.open.last_key_value().is_some_and(|(_, (_, join))| join.holds_up_the_next())
     }
 
+    pub fn bytes_to_join(&self, tag: Tag, bytes: usize) -> usize {
+        let latest = self.open.range(..=tag).next_back();
+        let own = latest.filter(|(first, (parts, _))| tag < **first + *parts as Tag);
+        own.map_or(0, |(_, (_, join))| join.bytes_to_copy(bytes))
+    }
+
     /// What the client gets in this reply's place. For a part that is nothing, or the whole if it is the last to come.
     pub fn pass(&mut self, tag: Tag, reply: Bytes) -> Bytes {
         let latest = self.open.range_mut(..=tag).next_back();

@@ -257,6 +257,10 @@ impl<S> Connection<S> {
         self.session.is_authenticated() && !self.is_admitted
     }
 
+    pub fn last_read(&self) -> Time {
+        self.last_read
+    }
+
     /// When it last sent or read anything.
     pub fn last_heard(&self) -> Time {
         self.last_read.max(self.last_written)

@@ -181,6 +181,11 @@ impl Replies {
         !self.joins.is_empty()
     }
 
+    /// How much [`Self::fill`] would copy for a reply of this size, if that is the last part of its command's.
+    pub fn bytes_to_join(&self, tag: Tag, bytes: usize) -> usize {
+        self.joins.bytes_to_join(tag, bytes)
+    }
+
     pub fn note_page(&mut self, tag: Tag, now: Time) {
         self.open_scan = Some((tag, now));
         self.pages.push_back(tag);

@@ -426,7 +426,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
     }
 
     /// Takes all the requests that were read from a connection in one go, and leaves `burst` empty.
-    pub fn submit(&mut self, client_id: ClientId, burst: &mut Vec<Submission<O>>) {
+    pub fn submit<S: Operation + Into<O>>(&mut self, client_id: ClientId, burst: &mut Vec<Submission<S>>) {
         let client = self.clients.entry(client_id).or_insert_with(Client::new);
         let is_lone = client.requests.is_empty() && burst.len() == 1;
         // Another gateway's write would not stop a stray one from coming after it.
@@ -441,7 +441,7 @@ impl<O: Operation + Serialize> Forwarder<O> {
             tag, operation, bytes, since, is_elsewhere, is_redirectable, is_a_later_part, ..
         } in burst.drain(..)
         {
-            let slot = operation.slot();
+            let (slot, operation): (_, O) = (operation.slot(), operation.into());
             if is_redirectable && client.redirects.sends_away(slot, may_redirect && is_elsewhere) {
                 let work = Work { client: client_id, tag, operation, is_a_later_part };
                 self.replies.push(Finished {

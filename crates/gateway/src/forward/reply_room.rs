@@ -44,7 +44,7 @@ impl ReplyRoom {
         Arc::new(Self { most, charged: 0.into(), reserved: 0.into() })
     }
 
-    fn uncharged(&self) -> usize {
+    pub fn uncharged(&self) -> usize {
         self.most.saturating_sub(self.charged.load(Relaxed))
     }
 
@@ -52,7 +52,7 @@ impl ReplyRoom {
         self.uncharged().saturating_sub(self.reserved.load(Relaxed))
     }
 
-    pub(super) fn try_reserve(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
+    pub fn try_reserve(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
         let spared = if bytes > BULKY_BYTES { self.most / SPARED_PARTS } else { 0 };
         self.reserve_within(bytes, || self.uncharged().saturating_sub(spared))
     }

@@ -38,10 +38,6 @@ impl Admission {
         self.strangers.count() + self.logged_in.count()
     }
 
-    pub fn has_strangers(&self) -> bool {
-        self.strangers.count() > 0
-    }
-
     /// Returns the connection to close, if one must make room.
     pub fn arrive(&mut self, client: usize, source: IpAddr, arrival: impl Fn(usize) -> u64) -> Option<usize> {
         let is_full = self.count() >= self.limits.connections;

@@ -3,11 +3,13 @@
 //! Past the budget, a client that holds little is still served, so a crowd delays only itself. The others stop being
 //! read from, except for one in each event loop, which may finish its request: unfinished ones free nothing by waiting.
 //! Those that would otherwise time out, or never free what they hold, may use a reserve.
+//!
+//! Loops are many and requests are large, so past half as much again only one such turn in the process goes on.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use ebb_net::open_file_limit;
@@ -56,6 +58,13 @@ const MOST_CONNECTIONS: usize = 65_536;
 const BUFFER_BYTES: usize = 256 << 20;
 /// One part in so many of that is left for what nobody is charged: short frames on links, and the allocator's waste.
 const UNCOUNTED_PARTS: usize = 5;
+
+static HAS_LARGE_BUFFERS: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process's gateway holds over half of its budget, so that the allocator should keep little in store.
+pub fn has_large_buffers() -> bool {
+    HAS_LARGE_BUFFERS.load(Relaxed)
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -112,8 +121,25 @@ impl Limits {
 struct Common {
     room: Arc<ReplyRoom>,
     under_way: AtomicUsize,
-    /// Due when the total passes the limit either way, since any loop may have memory to take back, or readers to wake.
+    /// In how many loops each cluster has its whole share under way.
+    full_shares: Mutex<FxHashMap<ServiceId, usize>>,
+    /// Some loop's turn is [the last](Turn::is_last).
+    has_a_last_turn: AtomicBool,
+    /// Due when the total passes a limit either way, since any loop may have memory to take back, or readers to wake.
     wake_all: Box<dyn Fn() + Send + Sync>,
+}
+
+impl Common {
+    fn full_shares(&self) -> MutexGuard<'_, FxHashMap<ServiceId, usize>> {
+        self.full_shares.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn note_share(&self, service: ServiceId, is_full: bool) {
+        let mut all = self.full_shares();
+        let loops = all.entry(service).or_default();
+        *loops = if is_full { *loops + 1 } else { *loops - 1 };
+        all.retain(|_, loops| *loops > 0);
+    }
 }
 
 /// What one cluster's clients have under way in one event loop.
@@ -123,6 +149,15 @@ struct Load {
     requests: usize,
     /// How many of them have open requests.
     busy: usize,
+}
+
+struct Turn {
+    client: usize,
+    service: ServiceId,
+    /// The time in which it couldn't be read doesn't count.
+    since: Time,
+    /// It goes on however full the buffers are.
+    is_last: bool,
 }
 
 /// One event loop's view of the process's buffers.
@@ -135,14 +170,16 @@ pub struct Budget {
     loads: FxHashMap<ServiceId, Load>,
     busy_clusters: usize,
     waiting: VecDeque<usize>,
-    turn: Option<(usize, Time)>,
+    turn: Option<Turn>,
 }
 
 impl Budget {
     /// One for each event loop.
     pub fn shared(limit: usize, wake_all: impl Fn() + Send + Sync + 'static) -> impl Iterator<Item = Self> {
         let room = ReplyRoom::new(2 * limit - limit / UNCOUNTED_PARTS);
-        let common = Arc::new(Common { room, under_way: 0.into(), wake_all: Box::new(wake_all) });
+        let (under_way, full_shares, has_a_last_turn) = Default::default();
+        let common =
+            Arc::new(Common { room, under_way, full_shares, has_a_last_turn, wake_all: Box::new(wake_all) });
         std::iter::repeat(common).map(move |common| {
             let (own, published, loads, waiting) = Default::default();
             Self { limit, common, own, published, loads, busy_clusters: 0, waiting, turn: None }
@@ -161,7 +198,11 @@ impl Budget {
         if (old.under_way, old.requests) != (new.under_way, new.requests) {
             let load = self.loads.entry(service).or_default();
             self.busy_clusters -= usize::from(load.busy > 0);
+            let was_full = load.bytes >= self.limit / SHARES;
             load.bytes = load.bytes - old.under_way + new.under_way;
+            if was_full != (load.bytes >= self.limit / SHARES) {
+                self.common.note_share(service, !was_full);
+            }
             load.requests = load.requests - old.requests + new.requests;
             load.busy = load.busy - usize::from(old.requests > 0) + usize::from(new.requests > 0);
             self.busy_clusters += usize::from(load.busy > 0);
@@ -178,7 +219,11 @@ impl Budget {
         let (own, published) = (self.own, std::mem::replace(&mut self.published, self.own));
         self.common.under_way.fetch_add(own.under_way.wrapping_sub(published.under_way), Relaxed);
         let before = self.common.room.charged.fetch_add(own.total.wrapping_sub(published.total), Relaxed);
-        if (before > self.limit) != (before + own.total - published.total > self.limit) {
+        let after = before + own.total - published.total;
+        if has_large_buffers() != (after > self.limit / 2) {
+            HAS_LARGE_BUFFERS.store(after > self.limit / 2, Relaxed);
+        }
+        if [self.limit, self.limit_of_turns()].iter().any(|&limit| (before > limit) != (after > limit)) {
             (self.common.wake_all)();
         }
     }
@@ -214,6 +259,15 @@ impl Budget {
         self.common.room.charged.load(Relaxed) > bytes
     }
 
+    fn limit_of_turns(&self) -> usize {
+        self.limit + self.limit / 2
+    }
+
+    fn has_a_running_turn(&self, client: usize) -> bool {
+        let goes_on = |turn: &Turn| turn.is_last || !self.is_over(self.limit_of_turns());
+        self.turn.as_ref().is_some_and(|turn| turn.client == client && goes_on(turn))
+    }
+
     pub fn reply_room(&self) -> &Arc<ReplyRoom> {
         &self.common.room
     }
@@ -221,7 +275,7 @@ impl Budget {
     /// How much the client may read now, if it has a claim to this much of the reserve.
     pub fn readable(&self, client: usize, charge: Charge, claim: usize) -> usize {
         let is_full = self.is_over(self.limit + claim.min(self.limit / 4 * 3));
-        match is_full && self.turn.is_none_or(|(holder, _)| holder != client) {
+        match is_full && !self.has_a_running_turn(client) {
             true if charge.total < ALLOWANCE => ALLOWANCE,
             true => 0,
             false => usize::MAX,
@@ -233,30 +287,52 @@ impl Budget {
     }
 
     pub fn end_turn(&mut self, client: usize) {
-        self.turn.take_if(|(holder, _)| *holder == client);
+        if self.turn.take_if(|turn| turn.client == client).is_some_and(|turn| turn.is_last) {
+            self.common.has_a_last_turn.store(false, Relaxed);
+            (self.common.wake_all)();
+        }
     }
 
     pub fn has_overstayed(&self, client: usize, now: Time) -> bool {
-        self.turn.is_some_and(|(holder, since)| holder == client && now > since + LONGEST_TURN)
+        self.has_a_running_turn(client)
+            && self.turn.as_ref().is_some_and(|turn| now > turn.since + LONGEST_TURN)
     }
 
     /// A waiting client that may read now. `finisher` gives the service of one that only lacks the rest of a request.
     pub fn next_reader(&mut self, now: Time, finisher: impl Fn(usize) -> Option<ServiceId>) -> Option<usize> {
         if !self.is_exceeded() {
-            self.turn = None;
+            self.turn.as_ref().map(|turn| turn.client).into_iter().for_each(|client| self.end_turn(client));
             return self.waiting.pop_front();
         }
-        if self.turn.is_some() {
-            return None;
+        if self.turn.is_none() {
+            self.turn = self.next_turn(now, finisher);
         }
+        let &Turn { client, service, .. } = self.turn.as_ref()?;
+        if !self.has_a_running_turn(client) {
+            let is_last = self.take_last_turn(service);
+            self.turn = Some(Turn { client, service, since: now, is_last });
+        }
+        let place = self.waiting.iter().position(|key| *key == client && self.has_a_running_turn(client))?;
+        self.waiting.remove(place)
+    }
+
+    fn next_turn(&self, now: Time, finisher: impl Fn(usize) -> Option<ServiceId>) -> Option<Turn> {
         let has_room = |service| {
             self.common.under_way.load(Relaxed) <= self.limit / 4
                 || self.loads.get(&service).is_none_or(|load| load.bytes < self.limit / SHARES)
         };
-        let place = self.waiting.iter().position(|&client| finisher(client).is_some_and(has_room))?;
-        let client = self.waiting.remove(place)?;
-        self.turn = Some((client, now));
-        Some(client)
+        self.waiting.iter().find_map(|&client| {
+            let service = finisher(client).filter(|service| has_room(*service))?;
+            Some(Turn { client, service, since: now, is_last: false })
+        })
+    }
+
+    /// A cluster that has its share under way frees memory by itself. With no room left, any other's requests do too.
+    fn take_last_turn(&self, service: ServiceId) -> bool {
+        let Common { room, under_way, has_a_last_turn, .. } = &*self.common;
+        !self.common.full_shares().contains_key(&service)
+            && (room.uncharged() > 0 || under_way.load(Relaxed) < self.limit / SHARES)
+            && !has_a_last_turn.swap(true, Relaxed)
     }
 }
 
@@ -323,5 +399,48 @@ mod tests {
         );
         [1, 2].into_iter().for_each(|client| budget.wait(client));
         assert_eq!(budget.next_reader(Time::ZERO, |client| Some(client as ServiceId)), Some(2));
+    }
+
+    /// Each client sends the largest request, a mebibyte at a time. The members answer only once nobody can be read.
+    #[test]
+    fn the_largest_requests_of_all_loops_stay_within_the_bound_and_all_end() {
+        const CLIENTS: usize = 16;
+        for claim in [0, usize::MAX] {
+            let budgets = Budget::shared(BUFFER_BYTES, || ()).take(MOST_LOOPS);
+            let mut loops =
+                Vec::from_iter(budgets.map(|it| (it, [Charge::default(); CLIENTS], [0; CLIENTS])));
+            let mut answered = 0;
+            while answered < MOST_LOOPS * CLIENTS {
+                let mut has_moved = false;
+                for (budget, charges, read_mib) in &mut loops {
+                    while budget.next_reader(Time::ZERO, |_| Some(1)).is_some() {}
+                    for client in (0..CLIENTS).filter(|client| read_mib[*client] < 32).collect::<Vec<_>>() {
+                        if budget.readable(client, charges[client], claim) == 0 {
+                            if !budget.waiting.contains(&client) {
+                                budget.wait(client);
+                            }
+                            continue;
+                        }
+                        (read_mib[client], has_moved) = (read_mib[client] + 1, true);
+                        let (total, requests) = (read_mib[client] << 20, read_mib[client] / 32);
+                        let charge = Charge { total, under_way: total * requests, requests };
+                        budget.recharge(1, std::mem::replace(&mut charges[client], charge), charge);
+                        assert!(budget.used() < 2 * BUFFER_BYTES, "{} MiB", budget.used() >> 20);
+                        if requests > 0 {
+                            budget.end_turn(client);
+                            budget.waiting.retain(|other| *other != client);
+                        }
+                    }
+                }
+                let before = answered;
+                for (budget, charges, _) in loops.iter_mut().filter(|_| !has_moved) {
+                    for charge in charges.iter_mut().filter(|charge| charge.requests > 0) {
+                        budget.recharge(1, std::mem::take(charge), Charge::default());
+                        answered += 1;
+                    }
+                }
+                assert!(has_moved || answered > before, "stuck after {answered}");
+            }
+        }
     }
 }

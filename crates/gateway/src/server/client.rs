@@ -13,7 +13,7 @@ use super::loops::Placement;
 use super::service::Service;
 use super::slot_map::Viewer;
 use super::spill::Spill;
-use super::tcp::{ClientSocket, Stage};
+use super::tcp::{ClientSocket, Stage, UNREACHABLE_AFTER};
 use super::usage::Counter;
 use crate::block::SidePort;
 use crate::connection::{Backend, Charge, Connection, KeptReplies, stops_over};
@@ -38,6 +38,8 @@ pub struct Client {
     pub unaccepted: Duration,
     /// From when it has logged in, and has stopped waiting for its place.
     requests: Option<Counter>,
+    /// It had that counter until its machine fell silent.
+    is_unreachable: bool,
 }
 
 impl Client {
@@ -63,6 +65,7 @@ impl Client {
             spill: None,
             unaccepted: Duration::ZERO,
             requests: None,
+            is_unreachable: false,
         }
     }
 
@@ -88,6 +91,18 @@ impl Client {
         }
         self.requests = Some(contacts.count_requests(follows_maps.then_some(self.source)));
         false
+    }
+
+    pub fn is_reachable(&self, now: Time) -> bool {
+        now < self.connection.last_read() + UNREACHABLE_AFTER || !self.connection.socket.is_unreachable()
+    }
+
+    pub fn set_reachable(&mut self, is_reachable: bool, service: &Service) {
+        if !is_reachable {
+            self.is_unreachable |= self.requests.take().is_some();
+        } else if std::mem::take(&mut self.is_unreachable) {
+            self.requests = Some(service.contacts.count_requests(self.follows_maps().then_some(self.source)));
+        }
     }
 
     pub fn lacks_tls(&self, users: &ebb_protocol::users::Users) -> bool {

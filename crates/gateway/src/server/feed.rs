@@ -266,7 +266,7 @@ impl Follower<'_> {
         let mut source = Source { member: (member, mapped), line, view, clients, is_cut_off: false };
         let news = timeout(FIRST_ANSWER_WITHIN, source.ask(self.contacts)).await.ok()?.ok()?;
         if !self.contacts.members.borrow().local.contains(&member) {
-            self.contacts.sightings.note_member_of_another_host();
+            self.contacts.sightings.note_member_of_another_host(member);
         }
         Some((source, news))
     }

@@ -4,21 +4,19 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 
-use ebb_net::{Socket, frame};
+use ebb_net::Socket;
 use ebb_protocol::{MemberId, Time};
-use ebb_resp::Request;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::ServiceId;
 use super::answers::{Answers, Receiver};
+use super::carried::Carried;
 use super::contacts::Connection;
+use super::outbox::Outbox;
 use crate::connection::Charge;
 use crate::wire::Forward;
-
-/// A larger buffer is freed once it is empty.
-const KEPT_BYTES: usize = 128 << 10;
 
 pub struct Link {
     pub service: ServiceId,
@@ -34,8 +32,7 @@ pub struct Link {
     /// It is watched for room only then, since a Unix socket reports room each time that the member reads.
     is_full: bool,
     answers: Answers,
-    output: Vec<u8>,
-    written: usize,
+    output: Outbox,
     _descriptor: OwnedSemaphorePermit,
 }
 
@@ -58,21 +55,20 @@ impl Link {
             asked_at: None,
             is_full: false,
             answers: Answers::default(),
-            output: Vec::new(),
-            written: 0,
+            output: Outbox::default(),
             _descriptor: permit,
         }
     }
 
     pub fn current_charge(&self) -> Charge {
-        let under_way = self.output.len() - self.written;
+        let under_way = self.output.held_bytes();
         Charge { total: under_way, under_way, requests: 0 }
     }
 
     /// Returns whether nothing else was waiting to be written.
-    pub fn push(&mut self, forward: &Forward<&Request>, now: Time) -> bool {
+    pub fn push(&mut self, forward: &Forward<&Carried>, now: Time) -> bool {
         let was_empty = self.output.is_empty();
-        frame::encode(forward, &mut self.output).expect("a request is smaller than a frame");
+        self.output.push(forward);
         self.last_used = now;
         self.asked_at = self.asked_at.or(forward.operation.map(|_| now));
         was_empty
@@ -88,22 +84,19 @@ impl Link {
     }
 
     pub fn write(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        while self.written < self.output.len() {
-            match self.socket.send(&self.output[self.written..]) {
-                Ok(count) => self.written += count,
+        while !self.output.is_empty() {
+            match self.socket.send(self.output.next_bytes()) {
+                Ok(count) => self.output.advance(count),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
             }
         }
-        let is_full = self.written < self.output.len();
+        let is_full = !self.output.is_empty();
         if std::mem::replace(&mut self.is_full, is_full) != is_full {
             let interest = if is_full { Interest::READABLE | Interest::WRITABLE } else { Interest::READABLE };
             registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), token, interest)?;
         }
-        if self.written > self.output.len() / 2 {
-            self.output.drain(..std::mem::take(&mut self.written));
-            self.output.shrink_to(KEPT_BYTES.max(2 * self.output.len()));
-        }
+        self.output.shrink();
         Ok(())
     }
 

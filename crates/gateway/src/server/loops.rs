@@ -49,8 +49,8 @@ impl Threads {
         let mut handles = Vec::new();
         for (id, ((poll, waker), budget)) in polls.into_iter().zip(wakers).zip(budgets).enumerate() {
             let (queue, arrivals) = mpsc::channel();
-            let event_loop = EventLoop::new(id, poll, limits, budget, arrivals);
-            std::thread::Builder::new().name("gateway".into()).spawn(|| event_loop.run())?;
+            let run = move || EventLoop::new(id, poll, limits, budget, arrivals).run();
+            std::thread::Builder::new().name("gateway".into()).spawn(run)?;
             handles.push(Handle { queue, waker, connections: AtomicUsize::new(0) });
         }
         Ok(Self {

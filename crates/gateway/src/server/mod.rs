@@ -8,6 +8,7 @@
 mod admission;
 mod answers;
 mod budget;
+mod carried;
 mod client;
 mod contacts;
 mod counting;
@@ -17,8 +18,10 @@ mod feed;
 mod hand_over;
 mod handshakes;
 mod inquiries;
+mod isolation;
 mod link;
 mod loops;
+mod outbox;
 mod post;
 mod probe;
 mod service;
@@ -49,7 +52,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::task::AbortHandle;
 
-pub use self::budget::Limits;
+pub use self::budget::{Limits, has_large_buffers};
 use self::contacts::{Connection, Contacts, Dials};
 use self::handshakes::Handshakes;
 use self::loops::{Placement, Threads};

@@ -8,11 +8,12 @@
 //! round don't grow with the cluster, and only the gateways that clients know keep their verdicts fresh.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use ebb_protocol::MemberId;
 use ebb_resp::Readiness;
 use futures::{FutureExt, StreamExt};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -21,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Role;
 use super::contacts::Contacts;
+use super::isolation::{Answer, Evidence};
 use super::view::{CLIENT_GATEWAYS, MemberView, Outlook, View};
 
 /// The same for a gateway that no client knows. Each view costs it and its member work for every member, so with this gap
@@ -41,7 +43,8 @@ const VERDICT_LASTS: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Sightings {
     named: Mutex<BTreeSet<SocketAddr>>,
-    has_reached_another_host: AtomicBool,
+    /// Members of other hosts.
+    reached: Mutex<BTreeSet<MemberId>>,
     slow: Mutex<BTreeSet<SocketAddr>>,
 }
 
@@ -51,13 +54,17 @@ impl Sightings {
         self.named().insert(gateway);
     }
 
-    pub fn note_member_of_another_host(&self) {
-        self.has_reached_another_host.store(true, Relaxed);
+    pub fn note_member_of_another_host(&self, member: MemberId) {
+        self.reached().insert(member);
     }
 
     /// The gateways that are in no map because their hosts answer late. Only the endpoint knows any.
     pub fn slow(&self) -> MutexGuard<'_, BTreeSet<SocketAddr>> {
         self.slow.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn reached(&self) -> MutexGuard<'_, BTreeSet<MemberId>> {
+        self.reached.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn named(&self) -> MutexGuard<'_, BTreeSet<SocketAddr>> {
@@ -159,7 +166,7 @@ async fn find_slow_gateways(contacts: &Contacts) {
         };
         // A seal may last for days, and each question wakes all of that gateway's loops.
         sealed.retain(|address, at: &mut Instant| at.elapsed() < VERDICT_LASTS && absent.remove(address));
-        let answers = try_each(absent, ask).await.into_iter();
+        let answers = ask_each(absent).await.into_iter().map(|(address, it)| (address, it.readiness()));
         let leaving = answers.clone().filter(|it| it.1 == Some(Readiness::Leaving));
         sealed.extend(leaving.map(|it| (it.0, Instant::now())));
         *contacts.sightings.slow() =
@@ -193,28 +200,34 @@ async fn judge_doubtful_gateways(contacts: &Contacts) {
         let mut due = verdicts.due(&doubts, audience, Instant::now());
         due.extend(suspects.keys().filter(|it| doubts.doubtful.contains(it)));
         let reach = async |address| TcpStream::connect(address).await.ok().map(drop);
-        let (answers, reached) = tokio::join!(try_each(due, ask), try_each(named, reach));
-        verdicts.0.extend(answers.iter().map(|&(address, answer)| (address, (answer, Instant::now()))));
+        let (answers, reached) = tokio::join!(ask_each(due), try_each(named, reach));
+        verdicts.0.extend(answers.iter().map(|&(address, it)| (address, (it.readiness(), Instant::now()))));
 
-        let lagging = answers.iter().filter(|(_, answer)| *answer == Some(Readiness::CutOff) && !is_cut_off);
+        let lagging =
+            answers.iter().filter(|(_, answer)| *answer == Answer::Is(Readiness::CutOff) && !is_cut_off);
         let blocked = reached.iter().filter(|(_, reached)| reached.is_none());
         let since = |address| (address, suspects.get(&address).copied().unwrap_or_else(Instant::now));
         suspects = lagging.map(|it| it.0).chain(blocked.map(|it| it.0)).map(since).collect();
 
-        // The others may all be dead instead, but then its clients lose nothing by looking for them.
-        let mut others = answers.iter().filter(|(address, _)| *address != contacts.address).peekable();
-        let is_alone = !contacts.sightings.has_reached_another_host.swap(false, Relaxed)
-            && is_cut_off
-            && contacts.role == Role::Host
-            && is_known
-            && others.peek().is_some()
-            && others.all(|(_, answer)| *answer != Some(Readiness::CutOff));
+        let evidence = Evidence {
+            local: contacts.members.borrow().local.clone(),
+            reached: std::mem::take(&mut *contacts.sightings.reached()),
+            answers: answers.into_iter().filter(|(address, _)| *address != contacts.address).collect(),
+        };
+        let is_outside =
+            is_cut_off && evidence.is_on_a_side_that_cannot_write(&contacts.outlook.borrow().view);
+        let is_alone =
+            contacts.role == Role::Host && is_known && (is_outside || is_cut_off && evidence.is_alone());
         alone_since = is_alone.then(|| alone_since.unwrap_or_else(Instant::now));
         let is_isolated = alone_since.is_some_and(|since| since.elapsed() >= ISOLATED_AFTER);
 
-        let lasting = suspects.iter().filter(|(_, since)| since.elapsed() >= GRACE);
-        let unfit =
-            BTreeSet::from_iter(verdicts.gone().chain(lasting.map(|it| *it.0)).filter(|_| !is_isolated));
+        // Clients may reach the gateways that it can't. The endpoint would otherwise take new clients itself.
+        let unfit = if is_isolated || is_outside && contacts.role == Role::Endpoint {
+            evidence.unready().collect()
+        } else {
+            let lasting = suspects.iter().filter(|(_, since)| since.elapsed() >= GRACE);
+            BTreeSet::from_iter(verdicts.gone().chain(lasting.map(|it| *it.0)))
+        };
         if unfit != contacts.outlook.borrow().unfit {
             contacts.revise(|outlook| outlook.unfit = unfit);
         }
@@ -240,9 +253,18 @@ fn gateways(view: &View, is_up: bool) -> impl Iterator<Item = SocketAddr> {
     view.members.iter().filter(move |it| it.is_up == is_up).filter_map(gateway)
 }
 
+async fn ask_each(gateways: BTreeSet<SocketAddr>) -> Vec<(SocketAddr, Answer)> {
+    let connect_and_ask = async |address| match TcpStream::connect(address).await {
+        Ok(stream) => Some(ask(stream).await.map_or(Answer::Absent, Answer::Is)),
+        Err(error) => (error.kind() == ErrorKind::ConnectionRefused).then_some(Answer::Absent),
+    };
+    let answers = try_each(gateways, connect_and_ask).await.into_iter();
+    answers.map(|(address, answer)| (address, answer.unwrap_or(Answer::Silent))).collect()
+}
+
 /// It doesn't log in, since the port may have passed to another program.
-async fn ask(address: SocketAddr) -> Option<Readiness> {
-    let (mut stream, mut refusal) = (TcpStream::connect(address).await.ok()?, String::new());
+async fn ask(mut stream: TcpStream) -> Option<Readiness> {
+    let mut refusal = String::new();
     stream.write_all(b"PING\r\n").await.ok()?;
     BufReader::new(stream.take(LONGEST_ANSWER)).read_line(&mut refusal).await.ok()?;
     Readiness::of_refusal(refusal.strip_prefix('-')?.trim_end())
@@ -254,8 +276,6 @@ pub(super) fn gap_if_unknown(members: usize) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use ebb_protocol::MemberId;
-
     use super::*;
 
     fn address(member: u16) -> SocketAddr {

@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::admission::Lobby;
+use super::carried::Carried;
 use super::contacts::Contacts;
 use super::loops::LoopId;
 use super::slot_map::{SlotMap, Viewer};
@@ -40,7 +41,7 @@ pub struct Service {
     pub listeners: Vec<TcpListener>,
     pub lobby: Lobby<(TcpStream, SocketAddr)>,
     pub map: SlotMap,
-    pub forwarder: Forwarder<Request>,
+    pub forwarder: Forwarder<Carried>,
     /// The keys of its links in the event loop.
     pub links: FxHashMap<MemberId, usize>,
     /// Members that are being dialled for a link to replace the one that they have.
@@ -106,7 +107,7 @@ impl Service {
     }
 
     /// The forwarder, for a call whose results are to be flushed.
-    pub fn feed(&mut self, now: Time) -> &mut Forwarder<Request> {
+    pub fn feed(&mut self, now: Time) -> &mut Forwarder<Carried> {
         self.due = Some(now);
         self.forwarder.set_time(now);
         &mut self.forwarder

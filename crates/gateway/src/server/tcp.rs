@@ -8,7 +8,7 @@ use std::time::Duration;
 use ebb_tls::MOST_RECORD_BYTES;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
-use rustix::net::{RecvFlags, getpeername, getsockname, recv};
+use rustix::net::{RecvFlags, getpeername, getsockname, recv, sockopt};
 
 use super::handshakes::Handshake;
 use crate::connection::Socket;
@@ -17,6 +17,12 @@ use crate::moves::{Poller, SocketState};
 /// A client that stops reading may leave this much sealed and unsent, which no budget counts.
 const MOST_SEALED_BYTES: usize = 2 * MOST_RECORD_BYTES;
 const LINGER: Duration = Duration::from_secs(30);
+/// A machine that loses power never closes its connections, so the kernel probes idle ones. It gives up after 16 minutes.
+const PROBE_AFTER: Duration = Duration::from_secs(10);
+const PROBE_EVERY: Duration = Duration::from_secs(8);
+const PROBES: u32 = 120;
+/// By then two probes have gone unanswered.
+pub const UNREACHABLE_AFTER: Duration = Duration::from_secs(20);
 /// The kernel's `TCP_ESTABLISHED`.
 const ESTABLISHED: u8 = 1;
 const CLOSED: u8 = 7;
@@ -64,6 +70,14 @@ impl ClientSocket {
     /// How long ago it last sent anything.
     pub fn last_sent(&self) -> io::Result<Duration> {
         Ok(Duration::from_millis(info(&self.inner)?.tcpi_last_data_sent.into()))
+    }
+
+    /// Its machine acknowledges nothing. That of a client which has only stopped does.
+    pub fn is_unreachable(&self) -> bool {
+        info(&self.inner).is_ok_and(|info| {
+            info.tcpi_probes.max(info.tcpi_retransmits) > 1
+                && Duration::from_millis(info.tcpi_last_ack_recv.into()) >= UNREACHABLE_AFTER
+        })
     }
 
     pub fn state(&self) -> SocketState {
@@ -153,6 +167,13 @@ impl Socket for ClientSocket {
         let socket = self.inner.clone();
         Box::new(move || state(&socket))
     }
+}
+
+pub fn keep_probing(socket: &impl AsFd) -> io::Result<()> {
+    sockopt::set_tcp_keepidle(socket, PROBE_AFTER)?;
+    sockopt::set_tcp_keepintvl(socket, PROBE_EVERY)?;
+    sockopt::set_tcp_keepcnt(socket, PROBES)?;
+    Ok(sockopt::set_socket_keepalive(socket, true)?)
 }
 
 /// How long ago a connection was made, if nothing has been sent on it yet.

@@ -17,9 +17,9 @@ use crate::ranking::Source;
 const LONGEST_WAIT: Duration = Duration::from_millis(450);
 /// An address that has waited in vain isn't held up again for this long.
 const SPARED_FOR: Duration = Duration::from_secs(10);
-/// A library that starts, or loads maps on a timer, asks one node for no more in the next time.
-const USUAL_ASKS: u32 = 3;
-const ASKS_SPAN: Duration = Duration::from_secs(15);
+/// A library that starts asks one node for no more in the next time. One whose packets are dropped may ask only every 10 s.
+const USUAL_ASKS: u32 = 1;
+const ASKS_SPAN: Duration = Duration::from_secs(60);
 const BETWEEN_REPORTS: Duration = Duration::from_millis(1100);
 /// Rates follow a change within about this time.
 const SMOOTHING_SECONDS: f64 = 3.0;

@@ -1,5 +1,6 @@
 //! Taking, serving and closing clients' sockets.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -7,7 +8,6 @@ use std::time::Duration;
 use ebb_protocol::metrics::GatewayMetrics;
 use ebb_tls::Session;
 use mio::net::TcpStream;
-use rustix::net::sockopt;
 
 use super::sockets::Sockets;
 use super::{CLIENT, EventLoop, LISTENERS, token};
@@ -17,7 +17,7 @@ use crate::forward::ClientId;
 use crate::server::admission::{IDLE, Login};
 use crate::server::client::Client;
 use crate::server::loops::Placement;
-use crate::server::tcp::{ClientSocket, Stage, age_of_new, has_ended};
+use crate::server::tcp::{ClientSocket, Stage, age_of_new, has_ended, keep_probing};
 use crate::server::{Event, ServiceId};
 
 const CLIENT_READ_BYTES: usize = 64 << 10;
@@ -26,8 +26,6 @@ const ACCEPTS_PER_TURN: usize = 32;
 const ACCEPTS_IN_A_CROWD: usize = 1024;
 /// A client that is given an empty map fails, or backs off for longer than the map takes to come.
 const FIRST_MAP_WITHIN: Duration = Duration::from_secs(4);
-/// A machine that loses power never closes its connections.
-const PROBE_AFTER: Duration = Duration::from_secs(300);
 const TOO_MANY: &str = "ERR max number of clients reached";
 pub const NEEDS_TLS: &str = "ERR this cluster requires TLS; connect with what `ebb endpoint --tls` prints";
 
@@ -97,8 +95,7 @@ impl EventLoop {
         }
         let (key, unaccepted) = (self.sockets.clients.vacant_key(), age_of_new(&socket).unwrap_or_default());
         let _ = socket.set_nodelay(true);
-        let _ =
-            sockopt::set_socket_keepalive(&socket, true).and(sockopt::set_tcp_keepidle(&socket, PROBE_AFTER));
+        let _ = keep_probing(&socket);
         let main = self.services[&service].contacts.address.port();
         let side_port = socket.local_addr().ok().and_then(|local| SidePort::of(local.port(), main));
         let socket = ClientSocket::new(ebb_net::Socket::plain(socket), Stage::Silent);
@@ -160,6 +157,18 @@ impl EventLoop {
     pub(super) fn metrics_of(&mut self, client: usize) -> &mut GatewayMetrics {
         let service = self.sockets.clients[client].service;
         &mut self.services.get_mut(&service).expect("a service outlives its clients").metrics
+    }
+
+    /// The coordinators give another gateway to an address that keeps asking for maps, unless this one reports it. So a
+    /// connection whose packets no longer get through doesn't count. A close would have its library resend its writes.
+    pub(super) fn count_reachable_clients(&mut self) {
+        let mut reached = BTreeSet::new();
+        for (_, client) in &mut self.sockets.clients {
+            let address = (client.service, client.source);
+            let is_reachable = reached.contains(&address) || client.is_reachable(self.sockets.now);
+            reached.extend(is_reachable.then_some(address));
+            client.set_reachable(is_reachable, &self.services[&client.service]);
+        }
     }
 
     pub(super) fn release_held(&mut self) {

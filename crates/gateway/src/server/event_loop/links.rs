@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use ebb_protocol::MemberId;
 use ebb_protocol::metrics::{GatewayMetrics, RequestTimes};
-use ebb_resp::Request;
 use rustc_hash::FxHashMap;
 
 use super::inquiries::record;
@@ -13,6 +12,7 @@ use crate::connection::ALLOWANCE;
 use crate::forward::{ClientId, Forwarder, LongReply, REPLY_DROPPED, Reply, Shell, Tag};
 use crate::server::ServiceId;
 use crate::server::answers::{LONG_FRAME_BYTES, Receiver};
+use crate::server::carried::Carried;
 use crate::server::contacts::{Connection, Contacts};
 use crate::server::detours;
 use crate::server::link::Link;
@@ -109,7 +109,7 @@ impl EventLoop {
 /// Brings one member's answers to a forwarder.
 struct Inlet<'a> {
     member: MemberId,
-    forwarder: &'a mut Forwarder<Request>,
+    forwarder: &'a mut Forwarder<Carried>,
 }
 
 impl Receiver for Inlet<'_> {
@@ -133,7 +133,7 @@ struct Outlet<'a> {
     sockets: &'a mut Sockets,
 }
 
-impl Shell<Request> for Outlet<'_> {
+impl Shell<Carried> for Outlet<'_> {
     fn primary(&self, slot: u16) -> Option<MemberId> {
         self.map.primary(slot)
     }
@@ -147,7 +147,7 @@ impl Shell<Request> for Outlet<'_> {
         self.contacts.note_silence(member);
     }
 
-    fn send(&mut self, member: MemberId, forward: &Forward<&Request>) {
+    fn send(&mut self, member: MemberId, forward: &Forward<&Carried>) {
         let key = self.links[&member];
         self.metrics.sent_away += u64::from(!self.map.is_local(member));
         if self.sockets.links[key].push(forward, self.sockets.now) {
@@ -155,7 +155,7 @@ impl Shell<Request> for Outlet<'_> {
         }
     }
 
-    fn note_finished(&mut self, client: ClientId, request: &Request, reply: &Reply, times: RequestTimes) {
+    fn note_finished(&mut self, client: ClientId, request: &Carried, reply: &Reply, times: RequestTimes) {
         let asker = &self.sockets.clients[client as usize];
         record((self.recorder, self.map), (asker, request), (reply, times), self.sockets.now);
     }
@@ -174,6 +174,13 @@ impl Shell<Request> for Outlet<'_> {
             && self.sockets.budget.reply_room().free() == 0
             && asker.connection.replies.may_drop(tag)
         {
+            reply = Bytes::from_static(REPLY_DROPPED);
+        }
+        // The parts of an `MGET` are copied into one reply. The room is held until that is charged.
+        let copied_bytes = asker.connection.replies.bytes_to_join(tag, reply.len());
+        let room =
+            (copied_bytes > ALLOWANCE).then(|| self.sockets.budget.reply_room().try_reserve(copied_bytes));
+        if matches!(room, Some(None)) {
             reply = Bytes::from_static(REPLY_DROPPED);
         }
         self.metrics.uncertain += u64::from(reply == REPLY_DROPPED);

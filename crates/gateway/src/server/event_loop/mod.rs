@@ -86,6 +86,7 @@ pub struct EventLoop {
     lingering: Arc<Semaphore>,
     rounds: Rounds,
     last_sweep: Time,
+    last_count: Time,
     /// Not `now`, which moves on within a turn: what arrives during any part of one waits for the next.
     polled_at: Time,
     /// Until then, what it reads may have arrived while it stood still.
@@ -134,6 +135,7 @@ impl EventLoop {
             lingering: Arc::new(Semaphore::new(limits.of_one_loop().connections.div_ceil(16))),
             rounds: Rounds::default(),
             last_sweep: Time::ZERO,
+            last_count: Time::ZERO,
             polled_at: Time::ZERO,
             wary_until: Time::ZERO,
             pulse: Pulse::default(),
@@ -233,9 +235,9 @@ impl EventLoop {
     }
 
     fn next_sweep(&self) -> Option<Time> {
-        let Sockets { budget, links, .. } = &self.sockets;
+        let Sockets { budget, clients, links, .. } = &self.sockets;
         let is_urgent = !self.held.is_empty() || budget.is_exceeded() || self.is_short_of_links();
-        let is_needed = is_urgent || self.admission.has_strangers() || !links.is_empty();
+        let is_needed = is_urgent || !clients.is_empty() || !links.is_empty();
         is_needed.then_some(self.last_sweep + if is_urgent { URGENT_SWEEP } else { SWEEP })
     }
 
@@ -382,6 +384,10 @@ impl EventLoop {
             |client| !client.connection.is_admitted && now > client.connection.opened + LOGIN_WITHIN,
             Some(NO_LOGIN),
         );
+        if now >= self.last_count + SWEEP {
+            self.last_count = now;
+            self.count_reachable_clients();
+        }
         // Room may have come free in the reserve.
         if self.sockets.budget.is_exceeded() {
             let keys = Vec::from_iter(self.sockets.clients.iter().map(|(key, _)| key));
