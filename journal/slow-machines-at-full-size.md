@@ -118,3 +118,13 @@ The two sittings held 148 cores for 48 minutes, and 436 for 56.
 
 **The question.** [One measure of the tail](bugs/pace-tolerates-too-much.md) should slow the copies where 0.6.0 slowed them. Do as few addresses then fall behind as with 0.6.0, and what does it cost in time?
 The regression showed only on 90 machines with 9 GB a member, so nothing smaller can answer that.
+
+**The answer.** No address fell behind for long, and the shrink took 5% longer than 0.6.0's. These were other machines than above, with the same set-up, and each build ran once, the new one first. It had the members' figures of the pace in its log.
+
+| Build | Shrink, s | Best 2 s, GB/s | 90% to the end, s | The median address's write p99: before; worst 5 s, ms | The worst address's: before; worst 5 s | Longest stall of a slot, s | Replica sets |
+|---|---|---|---|---|---|---|---|
+| `6203a65e` | 48.7 | 11.7 | 2.8 | 61; 168 | 89; 1,057 | 1.4 | 60 |
+| 0.6.0 | 46.2 | 12.7 | 4.3 | 127; 215 | 2,900; 5,898 | 6.2 | 60 |
+
+The new build's 1,057 ms is the window just after the deletion's. In every other it stayed under 280. But its machines were calmer when it began, with no address over 89 ms, so this pair doesn't show that the fix alone did that.
+It shows that the regression didn't return where 0.6.0 itself fell behind. The median address still rose 2.7 times, against the target of 1.5. No request failed, and all 51.5 million keys read back right in both. The 436 cores were held for 29 minutes.
