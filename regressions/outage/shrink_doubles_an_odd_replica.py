@@ -3,7 +3,6 @@
 
 --control changes no row.
 """
-# Expected to fail: the bug is open.
 
 from heavy import *
 from machines import CONTROL_IP, Machines, run

@@ -21,8 +21,8 @@ const AWAITED_ON_A_MEMBER: usize = 4;
 enum Need {
     /// A running copy's source, and the replica that can confirm its rows.
     Pair([MemberId; 2]),
-    /// One replica's rows have been doubled.
-    Twins,
+    /// One replica's rows have been doubled, or a third replica is back to break a tie.
+    All,
     Round,
 }
 
@@ -44,27 +44,24 @@ impl Comparer {
         let need_of = |situation: Situation| {
             let has_begun = |(copy, _): &_| transfers.stage(situation, *copy) >= CopyStage::Shipping;
             match situation.unconfirmed_copies().find(has_begun) {
-                _ if situation.has_uncompared_twins() => Some(Need::Twins),
+                _ if situation.has_uncompared_twins() || situation.awaits_a_verdict() => Some(Need::All),
                 Some((copy, partner)) => Some(Need::Pair([copy.from, partner])),
                 None => (is_round && !state.compared.contains(&situation.record.id)).then_some(Need::Round),
             }
         };
         let mut busy = BTreeMap::<MemberId, usize>::new();
-        for shard in
-            before.keys().copied().chain(view.map.copied_shards()).chain(shards().take_while(|_| is_round))
-        {
+        let awaited = view.map.copied_shards().chain(state.mismatches.keys().copied());
+        for shard in before.keys().copied().chain(awaited).chain(shards().take_while(|_| is_round)) {
             let situation = view.situation(shard);
             let (Some(epoch), Some(need)) = (situation.active(), need_of(situation)) else { continue };
             let (members, most) = match need {
                 Need::Pair(pair) => (pair.to_vec(), AWAITED_ON_A_MEMBER),
-                Need::Twins => (situation.full_replicas().collect(), AWAITED_ON_A_MEMBER),
+                Need::All => (situation.full_replicas().collect(), AWAITED_ON_A_MEMBER),
                 Need::Round => (situation.full_replicas().collect(), 1),
             };
             let is_busy = |member| busy.get(member).is_some_and(|count| *count >= most);
-            if self.ordered.contains_key(&shard)
-                || members.iter().any(is_busy)
-                || !situation.is_fully_replicated()
-            {
+            let can_run = matches!(need, Need::Pair(_)) || situation.is_fully_replicated();
+            if self.ordered.contains_key(&shard) || members.iter().any(is_busy) || !can_run {
                 continue;
             }
             members.into_iter().for_each(|member| *busy.entry(member).or_default() += 1);
@@ -75,7 +72,7 @@ impl Comparer {
                 let (epoch, round) = (epoch.number, state.begun);
                 let order = match need {
                     Need::Pair(pair) => Order::ComparePair { shard, epoch, round, pair },
-                    Need::Twins | Need::Round => Order::Compare { shard, epoch, round },
+                    Need::All | Need::Round => Order::Compare { shard, epoch, round },
                 };
                 actions.push(Action::Send { session: session.id, order });
             }

@@ -58,9 +58,10 @@ impl Situation<'_> {
         // A holder drops a spare copy unreported, so only the primary can tell that the trees are there.
         let needs_trees = self.needs_trees() && epoch.takes_writes();
         let followers = || epoch.replicas.iter().map(|it| it.member).filter(|it| *it != epoch.primary);
-        if let Some((activation, full)) = self.known.attempt.prepared.clone()
+        if let Some((activation, mut full)) = self.known.attempt.prepared.clone()
             && (!needs_trees || followers().all(|it| full.contains(&it) || self.has_holes(it)))
         {
+            full.retain(|it| *it == epoch.primary || !self.is_held_back(*it));
             return Some(ShardStep::Activate { epoch: epoch.number, activation, full });
         }
         let failed = |replica: &Replica| {
@@ -99,7 +100,7 @@ impl Situation<'_> {
         let epoch = self.active().filter(|_| self.is_serving())?;
         let has_changed = |replica: &&Replica| match self.has_files(replica.member) {
             // Its own word is enough to give it the lead, but not to let other copies go.
-            true => !replica.full && !self.has_damaged_primary(),
+            true => !replica.full && !self.has_damaged_primary() && !self.is_held_back(replica.member),
             false => replica.full && replica.member != epoch.primary,
         };
         let changed = epoch.replicas.iter().find(has_changed)?;
@@ -228,12 +229,12 @@ impl Situation<'_> {
         Some(if self.can_spare(member) { Claim::LastResort } else { claim })
     }
 
-    /// Whether the member is kept out, and the shard has two full copies without it.
+    /// Whether the member is kept out, and the shard has two full copies without it that are in no more doubt.
     fn can_spare(&self, member: MemberId) -> bool {
         if !self.health.is_kept_out(member) {
             return false;
         }
-        let sound = || self.sources().filter(|source| !self.has_stalled(*source));
+        let sound = || self.sources().filter(|it| !self.has_stalled(*it) && self.doubt(*it) <= self.doubt(member));
         match sound().any(|source| source == member) {
             true => {
                 sound().count() >= COPIES && sound().find(|it| self.health.is_kept_out(*it)) == Some(member)
@@ -259,11 +260,16 @@ impl Situation<'_> {
             });
         }
         if self.replica(member).is_some() || (self.is_unrecovered() && self.is_abreast(member)) {
-            return Some(if self.has_files(member) { Claim::Current } else { Claim::StandIn });
+            let counts = self.has_files(member) && !self.is_held_back(member);
+            return Some(if counts { Claim::Current } else { Claim::StandIn });
         }
         if has_caught_up {
             // It may fill a gap, but must push out no other opinion.
-            let claim = if self.is_unconfirmed(member) { Claim::Returning } else { Claim::Current };
+            let claim = match self.is_held_back(member) {
+                true => Claim::Destined,
+                false if self.is_unconfirmed(member) => Claim::Returning,
+                false => Claim::Current,
+            };
             return (!self.is_on_hold(member) && !self.is_disputed()).then_some(claim);
         }
         // Only odd replicas could teach it as a learner.
@@ -309,7 +315,7 @@ impl Situation<'_> {
         let is_candidate = |member: &MemberId| {
             let learner_on_hold = self.replica(*member).is_none()
                 && (self.is_on_hold(*member) || self.is_disputed() && self.live_copies() > 0);
-            self.has_tree(*member) && !learner_on_hold
+            self.has_tree(*member) && !learner_on_hold && !self.is_held_back(*member)
         };
         // Its own proposal counts among the shards that it leads, so two equals would otherwise take turns.
         let proposed =

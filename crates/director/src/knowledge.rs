@@ -28,6 +28,8 @@ pub(crate) struct Knowledge {
     pub epochs: (Option<u64>, Option<u64>),
     /// The active epoch serves once most members have noted this version of the map.
     pub version_to_note: u64,
+    /// The epoch of the last comparison, if that found the replicas equal. Only a whole round ends an alarm.
+    pub equal_in: Option<u64>,
     /// The member whose `leads` counts this shard.
     pub leader: Option<MemberId>,
     /// The primary that members have been told of, or soon will be.

@@ -1,8 +1,8 @@
 //! Which replicas' rows may be passed on. Checksums don't show rows that bad memory has changed, and replicas are compared
 //! only now and then. So a move either keeps each replica's own rows, or has its source compared before the replica that it
-//! replaces may go. One that is known to differ gives its rows to nobody. Where one replica's rows had to be doubled
-//! unchecked, the shard is compared before it gives up any others. Where nothing shows which rows are right, it stays as it is
-//! until a person chooses.
+//! replaces may go. That holds too for one that is only left out of the epoch, since it can still break a tie. One that is
+//! known to differ gives its rows to nobody. Where one replica's rows had to be doubled unchecked, the shard is compared before
+//! it gives up any others. Where nothing shows which rows are right, it stays as it is until a person chooses.
 
 use std::collections::BTreeSet;
 
@@ -125,17 +125,38 @@ impl Situation<'_> {
         self.record.copies.iter().copied().filter(move |copy| origin(copy.to) == origin(copy.from))
     }
 
-    /// The copies of a planned move that would double a replica's rows, each with the replica that can confirm those.
+    /// The former replicas that are up, with rows that are in no doubt and that no full replica shares.
+    fn tie_breakers(&self) -> impl Iterator<Item = MemberId> {
+        let origin = |member| self.map.origin(self.record.id, member);
+        self.record.former.iter().copied().filter(move |&former| {
+            self.is_returning(former)
+                && self.doubt(former) == Doubt::None
+                && self.full_replicas().all(|it| origin(it) != origin(former))
+        })
+    }
+
+    /// Whether the shard has only two full replicas in its epoch, and a third opinion outside it.
+    fn has_a_tie_breaker(&self) -> bool {
+        self.is_writable()
+            && self.live_copies() == COPIES - 1
+            && !self.needs_trees()
+            && self.tie_breakers().next().is_some()
+    }
+
+    /// The copies that would double a replica's rows while three opinions are to be had, each with the replica that can
+    /// confirm those rows.
     pub fn unconfirmed_copies(&self) -> impl Iterator<Item = (CopyOrder, MemberId)> {
         let origin = |member| self.map.origin(self.record.id, member);
         let confirmer = move |copy: CopyOrder| {
-            let can_compare =
-                self.compares_sources() && self.is_fully_replicated() && !self.has_odd_holders();
+            let can_compare = self.compares_sources() && !self.has_odd_holders();
             if !can_compare || !self.is_full_replica(copy.from) || self.is_full_replica(copy.to) {
                 return None;
             }
-            let replaced = self.predecessor(copy.to).filter(|it| *it != copy.from)?;
-            let independent = self.full_replicas().filter(|it| origin(*it) != origin(copy.from));
+            let replaced = match self.is_fully_replicated() {
+                true => self.predecessor(copy.to).filter(|it| *it != copy.from)?,
+                false => self.tie_breakers().next().filter(|_| self.has_a_tie_breaker())?,
+            };
+            let independent = self.sources().filter(|it| origin(*it) != origin(copy.from));
             // The replaced one was passed over for a reason, and one that stays must be read for the proof anyway.
             let partner =
                 independent.min_by_key(|&it| (self.is_sidelined(it), it == replaced, self.is_leaving(it)));
@@ -144,8 +165,33 @@ impl Situation<'_> {
         self.copies_of_sources().filter_map(confirmer)
     }
 
+    /// Whether the member may only stand in, though it has the files. A shard with three full replicas gives up its former
+    /// ones, and these rows may be wrong, while theirs may be right.
+    pub fn is_held_back(&self, member: MemberId) -> bool {
+        let Some(copy) = self.copies_of_sources().find(|copy| copy.to == member) else { return false };
+        if !self.has_odd_holders() {
+            return self.unconfirmed_copies().any(|(unconfirmed, _)| unconfirmed == copy);
+        }
+        let is_odd = self.compares_sources() && self.is_odd(member) && !self.is_full_replica(member);
+        match self.is_fully_replicated() {
+            true => self.is_odd_learner(member) || is_odd && self.awaits_a_verdict(),
+            false => is_odd && self.has_a_tie_breaker(),
+        }
+    }
+
+    /// Whether two replicas were found to differ in the absence of the third, which is back and has not been compared yet.
+    pub fn awaits_a_verdict(&self) -> bool {
+        let doubts = || self.full_replicas().map(|it| self.doubt(it));
+        let origins = || BTreeSet::from_iter(self.full_replicas().map(|it| self.map.origin(self.record.id, it)));
+        self.has_odd_holders()
+            && doubts().filter(|it| *it == Doubt::Odd).count() == COPIES - 1
+            && doubts().any(|it| it == Doubt::None)
+            && origins().len() == COPIES
+            && self.known.equal_in != self.active().map(|epoch| epoch.number)
+    }
+
     /// Whether it is a learner that would double a replica's rows before they have been compared. While a replica is
-    /// missing, no comparison can run, and nothing says whose place it takes.
+    /// missing, nothing says whose place it takes.
     pub fn is_unconfirmed(&self, learner: MemberId) -> bool {
         if self.is_fully_replicated() {
             return self.unconfirmed_copies().any(|(copy, _)| copy.to == learner);
@@ -160,7 +206,7 @@ impl Situation<'_> {
     }
 
     /// Whether taking in this learner could put a second copy of wrong rows in the place of right ones, or end the
-    /// comparison that is to show that. Clients don't wait for one behind a slow replica.
+    /// comparison that is to show that. Clients don't wait for one behind a slow replica: the learner then stands in.
     pub fn may_double_wrong_rows(&self, learner: MemberId) -> bool {
         let is_quick = self.full_replicas().all(|it| !self.is_sidelined(it));
         self.unconfirmed_copies().next().is_some() && is_quick || self.is_odd_learner(learner)

@@ -1,6 +1,7 @@
 //! A primary's part in a comparison: it logs a marker, and collects each replica's digest of its rows there.
 //!
-//! It may be asked to compare only a pair. If those differ, it compares all, to find which is right.
+//! It may be asked to compare only a pair. If those differ, it compares all, to find which is right. If the third only stands
+//! in, it reports both, and the coordinators bring a former replica back.
 
 use std::collections::BTreeMap;
 
@@ -47,11 +48,11 @@ impl Comparison {
         }
     }
 
-    /// Returns the round of a finished comparison, if it compared a pair that differs.
-    pub fn needs_all_replicas(&self) -> Option<i64> {
+    /// Returns the round and the pair of a finished comparison, if it compared a pair that differs.
+    pub fn differing_pair(&self) -> Option<(i64, [MemberId; 2])> {
         let digests = Vec::from_iter(self.digests.values());
         let differ = matches!(digests[..], [Digest::Done(one), Digest::Done(other)] if one != other);
-        (self.pair.is_some() && differ).then_some(self.round)
+        self.pair.filter(|_| differ).map(|pair| (self.round, pair))
     }
 
     fn ask<S: Store, R>(&mut self, local: &mut Local<S, R>, term: Term) {

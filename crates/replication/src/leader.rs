@@ -596,8 +596,12 @@ impl Leader {
         self.others.iter_mut().for_each(|other| other.forgive(local.now, lost));
         self.others.iter_mut().for_each(|other| other.tick(local));
         let ended = self.comparison.take_if(|comparison| comparison.tick(local, self.term));
-        if let Some(round) = ended.and_then(|it| it.needs_all_replicas()) {
-            self.compare(local, round, None);
+        if let Some((round, pair)) = ended.and_then(|it| it.differing_pair()) {
+            if self.replicas().all(|other| other.ack.full) {
+                self.compare(local, round, None);
+            } else {
+                local.report(self.term, ShardNews::Compared { round, odd: pair.into() });
+            }
         }
     }
 

@@ -235,8 +235,15 @@ impl Director {
                 }
                 let situation = self.facts.view(map).situation(shard);
                 let wrong = Vec::from_iter(situation.copies_of_sources().filter(|it| odd.contains(&it.from)));
+                // These were in doubt only as their sources were, for want of a third opinion.
+                let is_decided = situation.awaits_a_verdict() && !odd.is_empty();
+                let right = situation.copies_of_sources().filter(|it| is_decided && !odd.contains(&it.from));
+                let right = Vec::from_iter(right.filter(|it| situation.is_odd(it.from)).map(|it| it.to));
                 // Or a round would end the alarm, and the move would wait in silence.
-                odd.extend(record.copies.iter().map(|it| it.to).filter(|it| situation.is_odd_learner(*it)));
+                let learners = record.copies.iter().map(|it| it.to).filter(|it| !right.contains(it));
+                odd.extend(learners.filter(|it| situation.is_odd_learner(*it)));
+                right.into_iter().for_each(|member| self.proposer.push(Step::Refilled(shard, member)));
+                self.facts.known_mut(shard).equal_in = odd.is_empty().then_some(number);
                 self.proposer.push(Step::Compared { round, shard, odd });
                 // So that they share their sources' verdict.
                 wrong.into_iter().for_each(|copy| self.proposer.push(Step::Sourced(shard, copy)));

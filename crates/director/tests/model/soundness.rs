@@ -10,7 +10,7 @@ use ebb_protocol::slots::rank_of;
 use ebb_protocol::store::Store;
 use ebb_protocol::{MemberId, ShardId};
 
-use crate::support::{Cluster, MIB, seconds};
+use crate::support::{Cluster, MIB, Timing, millis, seconds};
 
 const SHARD: ShardId = ShardId(0);
 const STRAY: &[u8] = b"stray";
@@ -147,6 +147,35 @@ fn a_copy_from_another_source_needs_no_comparison_once_it_has_joined() {
         cluster.run_until(|cluster| members[..leaving].iter().all(|it| !replicas(cluster).contains(it)));
         assert!(cluster.peek().unwrap().blocked.iter().all(|it| it.kind != Hindrance::Comparing));
     }
+}
+
+/// In a zone of two, the slow one's successor is also the only member that can stand in for it.
+#[test]
+fn a_sidelined_replica_breaks_the_tie_before_a_copy_takes_its_place() {
+    let mut copies_of_the_odd = 0;
+    let cases = [[2; 3], [3; 3]].into_iter().flat_map(|zones| [true, false].map(|leaves| (zones, leaves)));
+    for ((zones, leaves), (odd, slow)) in cases.flat_map(|it| [(0, 2), (1, 2), (1, 0), (2, 0)].map(|of| (it, of))) {
+        let case = format!("{zones:?}, {leaves}, {odd}, {slow}");
+        let (mut cluster, members) = with_odd_replica(&zones, odd);
+        cluster.timing = Some(Timing { disks: [(members[slow], millis(80))].into(), ..Timing::default() });
+        cluster.run_until(|cluster| !replicas(cluster).contains(&members[slow]));
+        if leaves {
+            cluster.exclude(&[members[slow]].into());
+        }
+        for _ in 0..120 {
+            cluster.run_for(seconds(1));
+            let full = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().filter(|it| it.full).cloned());
+            let wrong = full.iter().filter(|it| cluster.store(it.member).get(SHARD, STRAY).unwrap().is_some());
+            assert_eq!(wrong.count(), 1, "{case}");
+        }
+        let named = compare(&mut cluster);
+        assert!(named.contains(&members[odd]) && cluster.answers_a_read(), "{case}");
+        for member in &named {
+            assert!(cluster.store(*member).get(SHARD, STRAY).unwrap().is_some(), "{case}: {member} is right");
+        }
+        copies_of_the_odd += named.len() - 1;
+    }
+    assert!(copies_of_the_odd > 0);
 }
 
 #[test]
