@@ -276,6 +276,9 @@ impl Situation<'_> {
         if self.is_returning(member) && self.live_copies() > 0 && self.senders().next().is_none() {
             return Some(Claim::Returning);
         }
+        if self.must_catch_up_first(member) {
+            return None;
+        }
         // While the shard can take writes, a newcomer catches up as a learner, off the clients' path.
         if self.is_writable() && self.replicas().iter().all(|replica| !self.has_stalled(replica.member)) {
             return None;
@@ -287,6 +290,12 @@ impl Situation<'_> {
             false if self.home.contains(&member) && !self.is_ordered(member) => Claim::Destined,
             _ => Claim::LastResort,
         })
+    }
+
+    /// A former replica that is short of disk may turn away what it has missed, and an epoch change that waits for that
+    /// holds reads too. So it returns only as a learner that has caught up, even if the shard takes no writes until then.
+    fn must_catch_up_first(&self, member: MemberId) -> bool {
+        self.is_returning(member) && !self.roster.is(member, Presence::has_room_for_logs)
     }
 
     /// One epoch change can take in several learners, and must not remove a running copy's source.
@@ -379,7 +388,7 @@ impl Situation<'_> {
     }
 
     fn can_stand_in(&self, id: MemberId) -> bool {
-        self.may_join(id) && !self.has_stalled(id) && !self.has(id, Fault::Unconnected)
+        self.may_join(id) && !self.has_stalled(id) && !self.has(id, Fault::Unconnected) && !self.must_catch_up_first(id)
     }
 
     fn is_of_use(&self, id: MemberId) -> bool {

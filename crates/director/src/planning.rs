@@ -347,7 +347,10 @@ impl Planner<'_> {
         let Situation { map, record, home, .. } = situation;
         let at_home =
             |test: &dyn Fn(MemberId) -> bool| home.iter().copied().filter(|it| test(*it)).collect::<Vec<_>>();
-        let works = |member| !self.copies.transfers().is_barred(member);
+        // One without disk may keep up as a learner, but joins no epoch, so its replica is rebuilt elsewhere.
+        let works = |member| {
+            !self.copies.transfers().is_barred(member) && !situation.roster.is(member, |it| it.is_out_of_disk)
+        };
         let under_way = |member| record.names(member) || record.former.contains(&member);
         let returning = record.former.iter().copied().filter(|it| situation.is_returning(*it) && works(*it));
 

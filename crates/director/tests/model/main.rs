@@ -5,6 +5,7 @@ mod congestion;
 mod copies;
 mod damage;
 mod failover;
+mod full_disks;
 mod leases;
 mod moves;
 mod proofs;
