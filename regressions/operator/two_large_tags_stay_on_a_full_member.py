@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the member gives its small shards away, and then counts as even.
 """docs/capacity.md: at 85%, "data moves to members with more room".
 
 Nine members are in three zones. Three hash tags each hold 45% of a volume, and two of them share a member, so another in its

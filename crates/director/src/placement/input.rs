@@ -79,6 +79,8 @@ pub(crate) enum Rebalance {
 
 impl Item {
     pub(super) fn weight(&self) -> i64 {
+        #[cfg(test)]
+        super::tests::WEIGHINGS.set(super::tests::WEIGHINGS.get() + 1);
         (self.bytes + self.base_weight) as i64
     }
 

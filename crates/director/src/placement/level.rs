@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, BinaryHeap};
 use std::ops::RangeInclusive;
 
 use ebb_protocol::COPIES;
+use ebb_protocol::capacity::Limit;
 
 use super::input::{Item, Rebalance, Slot, Tie};
 use super::settle::NEEDED_PERCENT;
@@ -66,7 +67,30 @@ impl Layout<'_> {
             uneven.retain(|site| self.is_outside(*site, NEAR_ENOUGH_PERCENT));
         }
         self.level(Tie::Held, |_| true, uneven, is_uneven);
+        (0..self.sites.len()).for_each(|site| while self.is_tight(site) && self.shed_outsized(site) {});
         false
+    }
+
+    /// A site can be full and yet even by weight, since the others' many small shards weigh more than their bytes. It gives
+    /// its largest shard to the emptiest site that has room for it, and returns whether there was one.
+    fn shed_outsized(&mut self, from: usize) -> bool {
+        let is_volume_tight = self.bytes[from] > Limit::Move.of(self.sites[from].volume_size);
+        let taker = |item: usize| {
+            let takers = (0..self.sites.len()).filter(|&to| {
+                (is_volume_tight || self.disk_of[to] != self.disk_of[from])
+                    && to != from
+                    && self.bytes[to] + self.items[item].bytes < self.bytes[from]
+                    && self.accepts(to, item, Some(from))
+            });
+            Some((item, takers.min_by_key(|to| self.bytes[*to])?))
+        };
+        let outsized = self.contents[from].range((2 * self.mean_weight, 0)..).rev().map(|(_, item)| *item);
+        let mut movable =
+            outsized.filter(|it| !self.items[*it].needs_repair && self.items[*it].tie_to(from) < Some(Tie::Pinned));
+        let Some((item, to)) = movable.find_map(taker) else { return false };
+        self.remove(from, item);
+        self.add(to, item);
+        true
     }
 
     /// Moves replicas of the chosen items that are tied no harder than `movable`.

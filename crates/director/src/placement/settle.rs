@@ -2,7 +2,7 @@
 //!
 //! Every move lowers the sum of the sites' squared excesses, so it comes to an end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use super::catalog::{Set, only_in, swapped};
@@ -28,6 +28,9 @@ struct Class {
     items: Vec<usize>,
     weight: i64,
 }
+
+/// Each class's items with their weights, by its set, its fixed sites and the zones of its live copies.
+type Classes = BTreeMap<(Set, Vec<usize>, u64), BTreeSet<(i64, usize)>>;
 
 impl Layout<'_> {
     pub(super) fn settle(&mut self, most_sets: usize) {
@@ -58,7 +61,8 @@ impl Layout<'_> {
                 best.is_some_and(|other| without.try_put(item, other))
             };
             if items.into_iter().all(moves) {
-                while without.shift(true) {}
+                let mut classes = without.sort_into_classes();
+                while without.shift(&mut classes, true) {}
                 let is_worse = |site| {
                     without.is_outside(site, NEEDED_PERCENT)
                         && without.excess[site].abs() > self.excess[site].abs()
@@ -76,7 +80,8 @@ impl Layout<'_> {
     fn open_sets(&mut self, most_sets: usize) {
         // Each round opens a set or ends, but the next moves may close one again.
         for _ in 0..4 * self.sites.len() {
-            while self.shift(false) || self.shift(true) {}
+            let mut classes = self.sort_into_classes();
+            while self.shift(&mut classes, false) || self.shift(&mut classes, true) {}
             let range = |layout: &Self| {
                 if layout.catalog.in_use() < most_sets { WANTED_PERCENT } else { NEEDED_PERCENT }
             };
@@ -107,31 +112,39 @@ impl Layout<'_> {
             && !range.contains(&percent(self.excess[site], self.quota[site]))
     }
 
-    fn classes(&self) -> Vec<Class> {
-        let mut classes = BTreeMap::<_, Vec<usize>>::new();
-        for (index, item) in self.items.iter().enumerate() {
-            if item.vacancies() == 0 && item.has_planned_replica() && !item.is_lone_repair() {
-                let zones = item.live_zones.iter().fold(0u64, |zones, zone| zones | 1 << (zone % 64));
-                classes.entry((item.copyset(), item.fixed_sites(), zones)).or_default().push(index);
-            }
+    fn sort_into_classes(&self) -> Classes {
+        let mut classes = Classes::new();
+        (0..self.items.len()).for_each(|index| self.classify(&mut classes, index));
+        classes
+    }
+
+    fn classify(&self, classes: &mut Classes, index: usize) {
+        let item = &self.items[index];
+        if item.vacancies() == 0 && item.has_planned_replica() && !item.is_lone_repair() {
+            let zones = item.live_zones.iter().fold(0u64, |zones, zone| zones | 1 << (zone % 64));
+            classes.entry((item.copyset(), item.fixed_sites(), zones)).or_default().insert((item.weight(), index));
         }
-        let class = |((set, fixed, _), mut items): (_, Vec<usize>)| {
-            items.sort_by_key(|item| self.items[*item].weight());
-            Class { set, fixed, weight: items.iter().map(|item| self.items[*item].weight()).sum(), items }
+    }
+
+    fn classes(&self) -> Vec<Class> {
+        let class = |((set, fixed, _), items): (_, BTreeSet<(i64, usize)>)| {
+            let weight = items.iter().map(|(weight, _)| weight).sum();
+            Class { set, fixed, weight, items: items.into_iter().map(|(_, item)| item).collect() }
         };
-        classes.into_iter().map(class).collect()
+        self.sort_into_classes().into_iter().map(class).collect()
     }
 
     /// Moves shards between the sets that are listed, and returns whether any moved. A copy is taken out of its zone
     /// only if that is allowed, and then only for a site that is uneven.
-    fn shift(&mut self, may_cross: bool) -> bool {
-        let mut has_moved = false;
-        for Class { set: from, fixed, items, .. } in self.classes() {
-            for item in items {
-                let (weight, crossings) =
-                    (self.items[item].weight(), self.crossings(&self.items[item], from));
+    ///
+    /// A call may move a single shard of thousands, so the classes are kept up to date between calls.
+    fn shift(&mut self, classes: &mut Classes, may_cross: bool) -> bool {
+        let mut moved = Vec::new();
+        for (&(from, ref fixed, _), items) in classes.iter_mut() {
+            while let Some(&(weight, item)) = items.first() {
+                let crossings = self.crossings(&self.items[item], from);
                 let mut best = (0.0, None);
-                for to in self.catalog.with(&fixed) {
+                for to in self.catalog.with(fixed) {
                     let gain = self.gain(from, to, weight);
                     let is_needed = || {
                         let mut changed = only_in(from, to).chain(only_in(to, from));
@@ -147,13 +160,15 @@ impl Layout<'_> {
                 if !best.1.is_some_and(|to| self.try_put(item, to)) {
                     break;
                 }
-                has_moved = true;
+                items.pop_first();
+                moved.push(item);
                 if may_cross {
                     break;
                 }
             }
         }
-        has_moved
+        moved.iter().for_each(|item| self.classify(classes, *item));
+        !moved.is_empty()
     }
 
     /// Opens the set that helps the site most, of those that differ from one in use by a single planned replica.

@@ -11,6 +11,11 @@ mod sets;
 const MIB: u64 = 1 << 20;
 const GOALS: Goals = Goals { scatter_width: 4, rebalance: Rebalance::IfUneven };
 
+thread_local! {
+    /// How often a shard has been weighed, which measures a plan's work without a clock.
+    pub(super) static WEIGHINGS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
+}
+
 fn place(sites: &[Site], items: Vec<Item>, goals: Goals) -> Vec<Vec<usize>> {
     super::place(sites, items, goals).homes
 }
@@ -86,6 +91,56 @@ fn a_member_near_its_limit_sheds_data_though_it_is_within_the_usual_tolerance() 
     let absent = [(0, 16), (1, 29), (2, 29), (3, 30)].into_iter().flat_map(|(site, count)| vec![site; count]);
     let items = absent.map(|absent| item(10, &Vec::from_iter((0..4).filter(|site| *site != absent))));
     assert!(placed(&sites, items.collect()).0[0] <= 800);
+}
+
+#[test]
+fn a_full_member_gives_one_of_its_large_shards_away_though_the_weights_are_even() {
+    let capped = |index: usize| Site { volume_size: 60 * MIB, ..site(index.min(2), index as u32, 1 << 20) };
+    let mut sites = Vec::from_iter((0..5).map(capped));
+    sites[..2].iter_mut().for_each(|site| site.volume_size *= 10);
+    let shard = |mebibytes, third| Item { base_weight: MIB, ..item(mebibytes, &[0, 1, third]) };
+    let mut items = vec![shard(27, 2), shard(27, 2), shard(27, 3)];
+    items.extend((0..61).map(|index| shard(0, if index < 17 { 3 } else { 4 })));
+    for _ in 0..3 {
+        assert_eq!(placed(&sites, items.clone()).0[2..], [27; 3]);
+        for (index, home) in place(&sites, items.clone(), GOALS).into_iter().enumerate() {
+            items[index].slots = item(0, &home).slots;
+        }
+    }
+}
+
+/// How often each shard is weighed in a plan that takes it from the first `before` members to those of `after`.
+fn weighings_of_a_change(before: usize, after: &[usize], shards: u64, needs_repair: bool) -> u64 {
+    let site = |index: usize| site(index % 5, index as u32, 1 << 24);
+    let shard = |shard| Item { bytes: 14_000 + crate::scramble(0, shard) % 9000, ..item(0, &[]) };
+    let mut items = Vec::from_iter((0..shards).map(shard));
+    let homes = place(&Vec::from_iter((0..before).map(site)), items.clone(), GOALS);
+    for (item, home) in items.iter_mut().zip(homes) {
+        item.home = home.iter().filter_map(|site| after.binary_search(site).ok()).collect();
+        item.slots = item.home.iter().map(|&site| Slot { site, tie: Tie::Held }).collect();
+        item.needs_repair = needs_repair && item.vacancies() > 0;
+        item.live_zones = home.iter().filter(|it| !needs_repair || after.contains(it)).map(|it| it % 5).collect();
+        item.origin = home.iter().fold(0, |sum, site| sum ^ crate::scramble(0, *site as u64));
+    }
+    WEIGHINGS.set(0);
+    place(&Vec::from_iter(after.iter().copied().map(site)), items, GOALS);
+    WEIGHINGS.get() / shards
+}
+
+#[test]
+fn a_plan_takes_no_more_work_for_each_shard_if_there_are_thousands() {
+    let first = |count: usize| Vec::from_iter(0..count);
+    let mut changes = vec![(15, first(6)), (15, first(9)), (15, first(14)), (6, first(15)), (15, first(16))];
+    changes.push((15, vec![0, 1, 5, 7, 8, 14]));
+    changes.push((90, first(54)));
+    let mut slow = Vec::new();
+    for (before, after) in changes {
+        for needs_repair in [false, true] {
+            let [few, many] = [1024, 16384].map(|it| weighings_of_a_change(before, &after, it, needs_repair));
+            slow.extend((many > 3 * few).then(|| format!("{before} to {after:?}, {needs_repair}: {few}, {many}")));
+        }
+    }
+    assert!(slow.is_empty(), "{slow:#?}");
 }
 
 /// By the rule of the operator's forecast.
