@@ -19,6 +19,8 @@ use crate::situation::Situation;
 use crate::{Action, SessionId};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+/// A review goes through every shard.
+const LEAST_INTERVAL_PER_SHARD: Duration = Duration::from_micros(100);
 /// A drain's rate is taken to be at least this for each machine that reads, until it has had time to show.
 const FIRST_RATE: (u64, Duration) = (400 << 20, Duration::from_millis(750));
 /// The speed of reading that is assumed until some member has measured its disk.
@@ -49,7 +51,7 @@ impl ReadBacks {
         if orders.is_empty() && self.told.is_empty() {
             return;
         }
-        self.next_review = view.now + REVIEW_INTERVAL;
+        self.next_review = view.now + REVIEW_INTERVAL.max(LEAST_INTERVAL_PER_SHARD * view.shards.len() as u32);
         if self.told.is_empty() {
             self.began = view.now;
         }

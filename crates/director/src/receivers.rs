@@ -28,6 +28,8 @@ const EXTREMES: usize = 32;
 /// Each move weighs many sets for each of a receiver's copies. A round ends after this many, or the leader would be
 /// silent for long enough to be replaced.
 const MOST_WEIGHED: usize = 400_000;
+/// Speeds are known only roughly, so the next round may undo a move, and each one has its shard steered again.
+const MOST_MOVES: usize = 256;
 
 /// One round of changes. Members are known by their sites.
 struct Round<'a> {
@@ -35,10 +37,24 @@ struct Round<'a> {
     members: &'a [MemberId],
     layout: Reassignment<'a>,
     backlogs: BTreeMap<usize, Backlog>,
+    /// Each site's copies that haven't moved, with their places in its backlog. The cheapest to move has the first.
+    pending: BTreeMap<(usize, ShardId), (usize, Pending)>,
+    /// Those that may move, by site and kind. A receiver may have thousands, and only the first of each kind is weighed.
+    kinds: BTreeMap<usize, BTreeMap<Kind, BTreeSet<(usize, ShardId)>>>,
     lone_speed: f64,
     most_sets: usize,
     is_of_a_small_request: bool,
     weighed: usize,
+}
+
+/// Copies of one kind can go to the same sets, for the same gain.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Kind {
+    from: Set,
+    /// The sites that the shard keeps.
+    fixed: Vec<usize>,
+    has_begun: bool,
+    false_starts: usize,
 }
 
 /// A way to relieve a receiver of one copy.
@@ -63,23 +79,26 @@ impl Planning {
             members: &candidates.members,
             layout: planner.as_planned(&candidates),
             backlogs: by_receiver.into_iter().filter_map(by_site).collect(),
+            pending: BTreeMap::new(),
+            kinds: BTreeMap::new(),
             lone_speed,
             most_sets: usual_sets(view.map.members.len(), view.settings.scatter_width),
             is_of_a_small_request,
             weighed: 0,
         };
-        let (mut settled, mut has_changed) = (BTreeSet::new(), false);
-        while settled.len() < EXTREMES && round.weighed < MOST_WEIGHED {
+        round.index_copies();
+        let (mut settled, mut moves) = (BTreeSet::new(), 0);
+        while settled.len() < EXTREMES && round.weighed < MOST_WEIGHED && moves < MOST_MOVES {
             let unsettled = round.backlogs.iter().filter(|(site, _)| !settled.contains(*site));
             let latest = unsettled.max_by(|first, second| first.1.seconds().total_cmp(&second.1.seconds()));
             let Some((&from, _)) = latest.filter(|(_, it)| it.bytes > 0.0) else { break };
             if round.relieve(from) {
-                has_changed = true;
+                moves += 1;
             } else {
                 settled.insert(from);
             }
         }
-        if has_changed {
+        if moves > 0 {
             self.note_reassignment();
             self.propose_homes(planner, &candidates, view.map.plan_basis, round.layout.finish(), proposer);
         }
@@ -87,6 +106,31 @@ impl Planning {
 }
 
 impl Round<'_> {
+    fn index_copies(&mut self) {
+        for (&site, backlog) in &mut self.backlogs {
+            backlog.copies.sort_by_key(|it| (it.has_begun, (it.bytes - it.bytes_left) as u64, it.bytes as u64));
+            self.pending.extend(backlog.copies.iter().enumerate().map(|it| ((site, it.1.shard), (it.0, *it.1))));
+        }
+        for (site, shard) in Vec::from_iter(self.pending.keys().copied()) {
+            if let Some(set) = self.layout.set_of(shard.0.into()) {
+                self.file(site, shard, set, true);
+            }
+        }
+    }
+
+    /// Lists the site's copy of a shard that is in this set under its kind, or takes it off that list.
+    fn file(&mut self, site: usize, shard: ShardId, from: Set, is_listed: bool) {
+        let Some(&(place, copy)) = self.pending.get(&(site, shard)).filter(|it| it.1.refusal.is_none()) else {
+            return;
+        };
+        // The shard's other copies go with it, if they haven't begun.
+        let stays = |it: &usize| *it != site && self.pending(*it, shard).is_none_or(|it| it.has_begun);
+        let fixed = Vec::from_iter(from.into_iter().filter(stays));
+        let kind = Kind { from, fixed, has_begun: copy.has_begun, false_starts: copy.false_starts };
+        let copies = self.kinds.entry(site).or_default().entry(kind).or_default();
+        _ = if is_listed { copies.insert((place, shard)) } else { copies.remove(&(place, shard)) };
+    }
+
     /// Returns whether one of the site's copies went elsewhere.
     fn relieve(&mut self, site: usize) -> bool {
         let mut refusals = BTreeSet::new();
@@ -109,6 +153,7 @@ impl Round<'_> {
             }
         }
         let (member, seconds) = (self.members[site], self.backlogs[&site].seconds());
+        refusals.extend(self.backlogs[&site].copies.iter().filter_map(|it| Some((it.shard, it.refusal?))));
         for (shard, why) in refusals.into_iter().filter(|_| lag > Lag::Slight) {
             tracing::debug!(%member, %shard, ?lag, seconds = format!("{seconds:.1}"), why, "a late copy stays");
         }
@@ -117,21 +162,13 @@ impl Round<'_> {
 
     /// The moves that would end the site's copies sooner, the cheapest first.
     fn moves(&mut self, site: usize, refusals: &mut BTreeSet<(ShardId, Refusal)>) -> Vec<Move> {
-        let mut copies = self.backlogs[&site].copies.clone();
-        copies.sort_by_key(|it| (it.has_begun, (it.bytes - it.bytes_left) as u64, it.bytes as u64));
-        let (mut moves, mut seen) = (Vec::new(), BTreeSet::new());
-        for copy in copies {
-            refusals.extend(copy.refusal.map(|why| (copy.shard, why)));
-            let from = self.layout.set_of(copy.shard.0.into()).filter(|_| copy.refusal.is_none());
-            let Some(from) = from else { continue };
-            // The shard's other copies go with it, if they haven't begun.
-            let stays =
-                |it: &usize| *it != site && self.pending(*it, copy.shard).is_none_or(|it| it.has_begun);
-            let fixed = Vec::from_iter(from.into_iter().filter(stays));
-            if !seen.insert((from, fixed.clone(), copy.has_begun, copy.false_starts)) {
-                continue;
-            }
-            let mut targets = self.layout.sets_with(&fixed);
+        let kinds = self.kinds.get(&site).into_iter().flatten();
+        let mut firsts = Vec::from_iter(kinds.filter_map(|(kind, copies)| Some((*copies.first()?, kind))));
+        firsts.sort_unstable();
+        let mut moves = Vec::new();
+        for ((_, shard), &Kind { from, ref fixed, .. }) in firsts {
+            let (_, copy) = self.pending[&(site, shard)];
+            let mut targets = self.layout.sets_with(fixed);
             targets.extend(self.new_sets(site, copy.shard, from));
             targets.retain(|to| !to.contains(&site));
             self.weighed += targets.len();
@@ -176,7 +213,7 @@ impl Round<'_> {
     }
 
     fn pending(&self, site: usize, shard: ShardId) -> Option<Pending> {
-        self.backlogs.get(&site)?.copies.iter().find(|it| it.shard == shard).copied()
+        self.pending.get(&(site, shard)).map(|(_, copy)| *copy)
     }
 
     /// When `to` would finish with this copy too, if that is enough sooner than `from` will.
@@ -196,13 +233,12 @@ impl Round<'_> {
     }
 
     fn note_move(&mut self, copy: Pending, from: Set, to: Set) {
+        from.into_iter().for_each(|site| self.file(site, copy.shard, from, false));
         for site in only_in(from, to) {
-            let bytes_left = self.pending(site, copy.shard).map_or(0.0, |it| it.bytes_left);
-            self.backlogs.entry(site).and_modify(|late| {
-                late.bytes -= bytes_left;
-                late.copies.retain(|other| other.shard != copy.shard);
-            });
+            let bytes_left = self.pending.remove(&(site, copy.shard)).map_or(0.0, |(_, it)| it.bytes_left);
+            self.backlogs.entry(site).and_modify(|late| late.bytes -= bytes_left);
         }
+        to.into_iter().for_each(|site| self.file(site, copy.shard, to, true));
         for site in only_in(to, from) {
             self.backlogs.entry(site).and_modify(|early| early.bytes += copy.bytes);
         }

@@ -11,6 +11,8 @@ use crate::{Failure, Progress};
 const BUSY: Duration = Duration::from_millis(10);
 const BUSY_PER_MEMBER: Duration = Duration::from_micros(100);
 const BUSY_PER_100_SHARDS: Duration = Duration::from_millis(1);
+/// With more shards, an observation holds the leader for tens of milliseconds, so each further one counts thrice.
+const MANY_SHARDS: u32 = 2048;
 /// An operation that shows no progress is observed less and less often, down to this.
 const STALLED: Duration = Duration::from_millis(250);
 /// A converged cluster is observed this often, to notice dead members and drift.
@@ -58,6 +60,7 @@ impl Pacer {
         }
         self.burst = self.burst.saturating_add(1);
         let shards = if let Progress::Waiting { shards, .. } = progress { shards as u32 } else { 0 };
+        let shards = shards + 2 * shards.saturating_sub(MANY_SHARDS);
         let busy = BUSY + BUSY_PER_MEMBER * members as u32 + BUSY_PER_100_SHARDS * (shards / 100);
         match progress {
             Progress::Acted if self.burst < LONGEST_BURST => Next::Now,

@@ -485,8 +485,8 @@ impl<S: Store, O: Operation> Node<S, O> {
         if self.copies_reported_at.is_some_and(|at| self.local.since(at) < HEARTBEAT_INTERVAL) {
             return;
         }
-        let reports: Vec<_> =
-            self.shards.all.values().filter_map(|shard| shard.copy_report(&self.local)).collect();
+        let active = BTreeMap::from_iter(self.shards.active());
+        let reports = Vec::from_iter(active.values().filter_map(|shard| shard.copy_report(&self.local)));
         let had_any =
             std::mem::replace(&mut self.copies_reported_at, reports.first().map(|_| self.local.now));
         if !reports.is_empty() || had_any.is_some() {

@@ -45,6 +45,8 @@ const TIME_FOR_A_PROOF: Duration = Duration::from_mins(2);
 const LOG_HORIZON: Duration = Duration::from_secs(4);
 /// A restart loses the job that was running.
 const BYTES_IN_A_JOB: usize = 8 << 20;
+/// Saving the passes goes through every replica. So it waits for the next survey, or for one new pass for each so many.
+const REPLICAS_PER_UNSAVED_PASS: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum File {
@@ -85,6 +87,7 @@ struct FirstRequest {
 pub struct ReadBack {
     passes: Passes<File>,
     saved: SavedPasses,
+    unsaved: usize,
     /// No pass counts that began before this.
     last_io_error: Time,
     order: ReadBackOrder,
@@ -115,6 +118,7 @@ impl ReadBack {
         Self {
             passes,
             saved,
+            unsaved: 0,
             last_io_error: Time::ZERO,
             order: ReadBackOrder::default(),
             drain_left: None,
@@ -154,6 +158,7 @@ impl ReadBack {
     fn retain(&mut self, keeps: impl Fn(&File) -> bool) {
         self.passes.retain(keeps);
         self.saved.write(&self.passes);
+        self.unsaved = 0;
     }
 }
 
@@ -176,6 +181,9 @@ impl DiskStore {
         self.read_back.unscheduled.set(pace, 0, Duration::ZERO);
         self.read_tables_back();
         self.read_full_segments_back();
+        if self.read_back.unsaved > 0 {
+            self.save_passes();
+        }
     }
 
     /// Counts the readings that a replica's tables have had as they were written or compared.
@@ -189,7 +197,7 @@ impl DiskStore {
         };
         let add = |(table, pass): (&Arc<Table>, Pass)| passes.add(File::Table(table.meta.number), pass);
         if taken.filter(counts).map(add).count() > 0 {
-            self.save_passes();
+            self.note_new_passes();
         }
     }
 
@@ -386,7 +394,15 @@ impl DiskStore {
                 self.read_log_back();
             }
         }
-        self.save_passes();
+        self.note_new_passes();
+    }
+
+    /// A pass that isn't saved is only made again after a restart. One that is voided is saved as such at once.
+    fn note_new_passes(&mut self) {
+        self.read_back.unsaved += 1;
+        if self.read_back.unsaved * REPLICAS_PER_UNSAVED_PASS >= self.replicas.len() {
+            self.save_passes();
+        }
     }
 
     /// Forgets those of files that are gone.
