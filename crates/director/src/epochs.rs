@@ -234,7 +234,8 @@ impl Situation<'_> {
         if !self.health.is_kept_out(member) {
             return false;
         }
-        let sound = || self.sources().filter(|it| !self.has_stalled(*it) && self.doubt(*it) <= self.doubt(member));
+        let sound =
+            || self.sources().filter(|it| !self.has_stalled(*it) && self.doubt(*it) <= self.doubt(member));
         match sound().any(|source| source == member) {
             true => {
                 sound().count() >= COPIES && sound().find(|it| self.health.is_kept_out(*it)) == Some(member)
@@ -388,7 +389,10 @@ impl Situation<'_> {
     }
 
     fn can_stand_in(&self, id: MemberId) -> bool {
-        self.may_join(id) && !self.has_stalled(id) && !self.has(id, Fault::Unconnected) && !self.must_catch_up_first(id)
+        self.may_join(id)
+            && !self.has_stalled(id)
+            && !self.has(id, Fault::Unconnected)
+            && !self.must_catch_up_first(id)
     }
 
     fn is_of_use(&self, id: MemberId) -> bool {

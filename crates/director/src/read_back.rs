@@ -51,7 +51,8 @@ impl ReadBacks {
         if orders.is_empty() && self.told.is_empty() {
             return;
         }
-        self.next_review = view.now + REVIEW_INTERVAL.max(LEAST_INTERVAL_PER_SHARD * view.shards.len() as u32);
+        self.next_review =
+            view.now + REVIEW_INTERVAL.max(LEAST_INTERVAL_PER_SHARD * view.shards.len() as u32);
         if self.told.is_empty() {
             self.began = view.now;
         }

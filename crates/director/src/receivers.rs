@@ -108,8 +108,11 @@ impl Planning {
 impl Round<'_> {
     fn index_copies(&mut self) {
         for (&site, backlog) in &mut self.backlogs {
-            backlog.copies.sort_by_key(|it| (it.has_begun, (it.bytes - it.bytes_left) as u64, it.bytes as u64));
-            self.pending.extend(backlog.copies.iter().enumerate().map(|it| ((site, it.1.shard), (it.0, *it.1))));
+            backlog
+                .copies
+                .sort_by_key(|it| (it.has_begun, (it.bytes - it.bytes_left) as u64, it.bytes as u64));
+            self.pending
+                .extend(backlog.copies.iter().enumerate().map(|it| ((site, it.1.shard), (it.0, *it.1))));
         }
         for (site, shard) in Vec::from_iter(self.pending.keys().copied()) {
             if let Some(set) = self.layout.set_of(shard.0.into()) {
@@ -120,7 +123,8 @@ impl Round<'_> {
 
     /// Lists the site's copy of a shard that is in this set under its kind, or takes it off that list.
     fn file(&mut self, site: usize, shard: ShardId, from: Set, is_listed: bool) {
-        let Some(&(place, copy)) = self.pending.get(&(site, shard)).filter(|it| it.1.refusal.is_none()) else {
+        let Some(&(place, copy)) = self.pending.get(&(site, shard)).filter(|it| it.1.refusal.is_none())
+        else {
             return;
         };
         // The shard's other copies go with it, if they haven't begun.

@@ -182,7 +182,8 @@ impl Situation<'_> {
     /// Whether two replicas were found to differ in the absence of the third, which is back and has not been compared yet.
     pub fn awaits_a_verdict(&self) -> bool {
         let doubts = || self.full_replicas().map(|it| self.doubt(it));
-        let origins = || BTreeSet::from_iter(self.full_replicas().map(|it| self.map.origin(self.record.id, it)));
+        let origins =
+            || BTreeSet::from_iter(self.full_replicas().map(|it| self.map.origin(self.record.id, it)));
         self.has_odd_holders()
             && doubts().filter(|it| *it == Doubt::Odd).count() == COPIES - 1
             && doubts().any(|it| it == Doubt::None)

@@ -85,8 +85,8 @@ impl Layout<'_> {
             Some((item, takers.min_by_key(|to| self.bytes[*to])?))
         };
         let outsized = self.contents[from].range((2 * self.mean_weight, 0)..).rev().map(|(_, item)| *item);
-        let mut movable =
-            outsized.filter(|it| !self.items[*it].needs_repair && self.items[*it].tie_to(from) < Some(Tie::Pinned));
+        let mut movable = outsized
+            .filter(|it| !self.items[*it].needs_repair && self.items[*it].tie_to(from) < Some(Tie::Pinned));
         let Some((item, to)) = movable.find_map(taker) else { return false };
         self.remove(from, item);
         self.add(to, item);

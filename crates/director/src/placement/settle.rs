@@ -122,7 +122,10 @@ impl Layout<'_> {
         let item = &self.items[index];
         if item.vacancies() == 0 && item.has_planned_replica() && !item.is_lone_repair() {
             let zones = item.live_zones.iter().fold(0u64, |zones, zone| zones | 1 << (zone % 64));
-            classes.entry((item.copyset(), item.fixed_sites(), zones)).or_default().insert((item.weight(), index));
+            classes
+                .entry((item.copyset(), item.fixed_sites(), zones))
+                .or_default()
+                .insert((item.weight(), index));
         }
     }
 

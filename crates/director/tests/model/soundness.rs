@@ -154,7 +154,9 @@ fn a_copy_from_another_source_needs_no_comparison_once_it_has_joined() {
 fn a_sidelined_replica_breaks_the_tie_before_a_copy_takes_its_place() {
     let mut copies_of_the_odd = 0;
     let cases = [[2; 3], [3; 3]].into_iter().flat_map(|zones| [true, false].map(|leaves| (zones, leaves)));
-    for ((zones, leaves), (odd, slow)) in cases.flat_map(|it| [(0, 2), (1, 2), (1, 0), (2, 0)].map(|of| (it, of))) {
+    for ((zones, leaves), (odd, slow)) in
+        cases.flat_map(|it| [(0, 2), (1, 2), (1, 0), (2, 0)].map(|of| (it, of)))
+    {
         let case = format!("{zones:?}, {leaves}, {odd}, {slow}");
         let (mut cluster, members) = with_odd_replica(&zones, odd);
         cluster.timing = Some(Timing { disks: [(members[slow], millis(80))].into(), ..Timing::default() });
@@ -164,8 +166,11 @@ fn a_sidelined_replica_breaks_the_tie_before_a_copy_takes_its_place() {
         }
         for _ in 0..120 {
             cluster.run_for(seconds(1));
-            let full = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().filter(|it| it.full).cloned());
-            let wrong = full.iter().filter(|it| cluster.store(it.member).get(SHARD, STRAY).unwrap().is_some());
+            let full = Vec::from_iter(
+                cluster.epochs().next().unwrap().replicas.iter().filter(|it| it.full).cloned(),
+            );
+            let wrong =
+                full.iter().filter(|it| cluster.store(it.member).get(SHARD, STRAY).unwrap().is_some());
             assert_eq!(wrong.count(), 1, "{case}");
         }
         let named = compare(&mut cluster);

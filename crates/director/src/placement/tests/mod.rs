@@ -119,7 +119,8 @@ fn weighings_of_a_change(before: usize, after: &[usize], shards: u64, needs_repa
         item.home = home.iter().filter_map(|site| after.binary_search(site).ok()).collect();
         item.slots = item.home.iter().map(|&site| Slot { site, tie: Tie::Held }).collect();
         item.needs_repair = needs_repair && item.vacancies() > 0;
-        item.live_zones = home.iter().filter(|it| !needs_repair || after.contains(it)).map(|it| it % 5).collect();
+        item.live_zones =
+            home.iter().filter(|it| !needs_repair || after.contains(it)).map(|it| it % 5).collect();
         item.origin = home.iter().fold(0, |sum, site| sum ^ crate::scramble(0, *site as u64));
     }
     WEIGHINGS.set(0);
@@ -137,7 +138,9 @@ fn a_plan_takes_no_more_work_for_each_shard_if_there_are_thousands() {
     for (before, after) in changes {
         for needs_repair in [false, true] {
             let [few, many] = [1024, 16384].map(|it| weighings_of_a_change(before, &after, it, needs_repair));
-            slow.extend((many > 3 * few).then(|| format!("{before} to {after:?}, {needs_repair}: {few}, {many}")));
+            slow.extend(
+                (many > 3 * few).then(|| format!("{before} to {after:?}, {needs_repair}: {few}, {many}")),
+            );
         }
     }
     assert!(slow.is_empty(), "{slow:#?}");
