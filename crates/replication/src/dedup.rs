@@ -7,8 +7,8 @@
 //! Each slot lists its sessions, each in a *seat*. A seat's dedup records are in *cells*, and a new one overwrites a cell
 //! whose answer the gateway has, so there are as many as it ever had requests open on that slot at once.
 //!
-//! A gateway keeps raising its generation, so a seat whose generation is far behind a newcomer's has been unused for
-//! long. The newcomer takes it if the list is long, and otherwise gets a new one. The slot's *floor* then rises above
+//! A gateway keeps raising its generation, so a seat whose generation is far behind a newcomer's, and several others', has been
+//! unused for long. The newcomer takes it if the list is long, and otherwise gets a new one. The slot's *floor* then rises above
 //! the generation that left, so none of that session's requests is ever taken for a new one. Beyond a list's first page, a
 //! raised generation goes in a small *renewal* row, which is read with the seat's cells. With thousands of gateways, most
 //! writes would otherwise carry a page.
@@ -56,6 +56,8 @@ pub const SESSIONS: usize = PAGE_SEATS;
 const MOST_SESSIONS: usize = 4096;
 /// How far a generation is behind when its seat counts as unused.
 const UNUSED_SECONDS: u64 = 3 * RENEWAL_SECONDS;
+/// So many seats must be that far ahead of it too, since a few gateways' clocks may be wrong.
+const WITNESSES: usize = 8;
 /// How long a silent session keeps bulky dedup records. A gateway that waits for an answer asks again much sooner.
 const SILENCE: Duration = Duration::from_secs(20);
 /// The most of the time between two sweeps that counts as silence. The rest may be this member's own pause.
@@ -362,12 +364,12 @@ impl List {
     /// A new seat, or one whose session is to leave.
     fn seat_for<S: Store>(&mut self, stored: &mut Stored<S>, newcomer: Session) -> Result<usize, ReadError> {
         let count = self.seats.len();
+        let mut generations = Vec::from_iter(self.seats.iter().map(|seat| seat.session.generation));
+        let witnessed = (count >= SESSIONS).then(|| *generations.select_nth_unstable(count - WITNESSES).1);
+        let present = witnessed.unwrap_or(0).min(newcomer.generation);
         let lowest = loop {
             let Some(seat) = (0..count).min_by_key(|&seat| self.seats[seat].session) else { break None };
-            let is_unused = |seat: &Seat| {
-                count >= SESSIONS
-                    && newcomer.generation.saturating_sub(seat.session.generation) > UNUSED_SECONDS
-            };
+            let is_unused = |seat: &Seat| present.saturating_sub(seat.session.generation) > UNUSED_SECONDS;
             let listed = self.seats[seat].session;
             if count < MOST_SESSIONS && !is_unused(&self.seats[seat]) {
                 break None;

@@ -264,7 +264,7 @@ fn a_seat_that_was_renewed_is_kept_through_a_failover_and_leaves_a_floor_above_i
     let last_write = |id| repeat(at(2 * UNUSED_SECONDS, id, 2));
     for (wave, generation) in [(1, 2 * UNUSED_SECONDS), (2, 4 * UNUSED_SECONDS)] {
         primary.fail_over();
-        (0..3 * SESSIONS as u64)
+        (0..(3 * SESSIONS + WITNESSES) as u64)
             .for_each(|id| _ = primary.run(at(generation, 1000 * wave + id, 1), reply(OK)));
         primary.fail_over();
         let expected = match wave {
@@ -396,7 +396,6 @@ fn long_after_its_restart_a_list_takes_a_first_write_that_a_failover_left_in_dou
 }
 
 #[test]
-#[ignore = "an open bug: docs/known-issues.md"]
 fn a_gateway_whose_clock_is_far_ahead_evicts_no_live_ones_dedup_record() {
     let (mut primary, live) = (Primary::new(), 1..=SESSIONS as u64);
     live.clone().for_each(|gateway| _ = primary.run(stamp(gateway, 1, 0), reply(OK)));
