@@ -97,7 +97,7 @@ impl OldDedupRecords {
         while let Self::Scanning { from, page_bytes } = self
             && budget.spend_spare(*page_bytes)
         {
-            let page = store.rows(shard, from, *page_bytes)?;
+            let page = store.rows_before(shard, from, end, *page_bytes)?;
             let keys = page.rows.into_iter().filter_map(|((rank, key), _)| (rank < end).then_some(key));
             swept
                 .deletions

@@ -23,7 +23,7 @@ use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Effect, dedup_rank};
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::slots::{first_rank, slot_of_rank};
-use ebb_protocol::store::{Ranks, ReadError, Store};
+use ebb_protocol::store::{Place, Ranks, ReadError, Store};
 use ebb_protocol::token::Token;
 use ebb_protocol::{ShardId, Time};
 
@@ -55,6 +55,8 @@ pub(crate) struct Tokens {
     clock: ServingClock,
     /// `None` until it is needed. Its time is the one that this primary counts on from.
     sweep: Option<Sweep>,
+    /// The key to go on from, among the rows at the sweep's cursor. Another primary looks at all of those again.
+    key_at_cursor: Bytes,
     /// How much of a pass is due, as a time.
     due: Duration,
     since_logged: Duration,
@@ -215,9 +217,10 @@ impl Tokens {
             };
             swept_bytes += bytes;
             budget.spend(bytes.div_ceil(BYTES_PER_READ));
-            sweep.cursor = next.filter(|next| Token::ranks(slot).contains(next)).unwrap_or_else(|| {
+            let next = next.filter(|(rank, _)| Token::ranks(slot).contains(rank));
+            (sweep.cursor, self.key_at_cursor) = next.unwrap_or_else(|| {
                 self.due -= slot_length;
-                first_rank(slot + 1)
+                (first_rank(slot + 1), Bytes::new())
             });
         }
         if sweep.pass != before.pass || (ends_step && sweep.pass != Pass::Searching) {
@@ -227,7 +230,7 @@ impl Tokens {
         rows
     }
 
-    /// Returns the rank to go on from, if there is one, and the bytes that the page has cost. It fails only if the page is pending.
+    /// Returns the place to go on from, if there is one, and the bytes that the page has cost. It fails only if the page is pending.
     fn sweep_page(
         &self,
         store: &mut impl Store,
@@ -235,9 +238,9 @@ impl Tokens {
         page_bytes: usize,
         (window, now): (Duration, Time),
         rows: &mut Vec<Effect>,
-    ) -> Result<(Option<u64>, usize), ReadError> {
+    ) -> Result<(Option<Place>, usize), ReadError> {
         let Some(slot) = slot_of_rank(sweep.cursor) else { return Ok((None, page_bytes)) };
-        let from = (sweep.cursor, Bytes::new());
+        let from = (sweep.cursor, self.key_at_cursor.clone());
         let page = match store.rows_before(self.shard, &from, Token::ranks(slot).end, page_bytes) {
             Err(ReadError::Damaged { .. }) => {
                 sweep.pass = Pass::HasTokens;
@@ -245,17 +248,10 @@ impl Tokens {
             }
             page => page?,
         };
-        // A page may end among the rows of one rank, which are then all left to the next.
-        let end = page.next.map(|(rank, _)| rank);
-        if end == Some(sweep.cursor) {
-            return self.sweep_page(store, sweep, 2 * page_bytes, (window, now), rows);
-        }
         let latest = sweep.served + self.clock.at_most(now);
         let bytes = page.rows.iter().map(|(_, value)| value.size()).fold(page_bytes, usize::max);
         for ((rank, key), value) in page.rows {
-            let is_next = |token: &Token| {
-                (token.slot, token.rank()) == (slot, rank) && end.is_none_or(|end| rank < end)
-            };
+            let is_next = |token: &Token| (token.slot, token.rank()) == (slot, rank);
             let Some(token) = Token::from_key(&key).filter(is_next) else { continue };
             match Kept::decode(&value.bytes).filter(|_| self.pending.get(&key).is_none()) {
                 Some(kept) if self.age(*sweep, &kept) >= window => rows.push(Effect { key, value: None }),
@@ -266,7 +262,7 @@ impl Tokens {
                 }
             }
         }
-        Ok((end, bytes))
+        Ok((page.next, bytes))
     }
 
     fn end_pass(&self, sweep: &mut Sweep) {
@@ -306,5 +302,33 @@ impl Tokens {
 
     fn malformed(&self) -> ReadError {
         ReadError::Damaged { shard: self.shard, cause: "a row of ONCE is malformed".into() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ebb_protocol::log::{Entry, Position};
+    use ebb_protocol::{BootId, DiskId};
+    use ebb_storage::{MemoryDisk, MemoryStore};
+
+    use super::*;
+
+    #[test]
+    fn each_read_of_a_sweep_gets_it_past_a_large_token() {
+        let (shard, window) = (ShardId(0), Duration::from_secs(60));
+        let mut store = MemoryStore::open(MemoryDisk::empty(DiskId(1)), None, BootId(1));
+        let kept = Kept { written: Duration::ZERO, reply: vec![0; 1 << 20].into() };
+        let rows = [1, 2, 3].map(|name| kept.row(&Token { slot: 0, name: [name; 16] }));
+        store.append(shard, &[Entry::with_dedup_records(Position { epoch: 1, index: 1 }, &[], None, &rows)]);
+        store.commit(shard, 1);
+        let sweep = Some(Sweep { served: 2 * window, cursor: 0, pass: Pass::HasTokens });
+        let mut tokens =
+            Tokens { window: Some(window), sweep, ..Tokens::new(shard, Sharding::even(1), Time::ZERO) };
+        for _ in rows {
+            store.miss_after(1);
+            let swept =
+                tokens.sweep_due_slots(&mut store, Time::ZERO, &mut Budget::new(&|| true), window, false);
+            assert!(matches!(swept[..], [Effect { value: None, .. }]));
+        }
     }
 }
