@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A change that was admitted doesn't get writes refused while the data stays the same size (docs/capacity.md).
 
 Three members with 60 MiB, on disks of 520 MiB, are grown to the most that is admitted. A client then overwrites the same keys as
