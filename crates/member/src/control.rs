@@ -68,7 +68,9 @@ pub async fn converse(member: Rc<Member>, mut events: mpsc::UnboundedReceiver<Li
                     drop(member.feed());
                 }
                 let core = member.node.borrow();
-                let is_overloaded = core.store().back_pressure() > 0.0 || member.backups.is_restoring();
+                let is_overloaded = core.store().back_pressure() > 0.0
+                    || core.store().has_huge_entries()
+                    || member.backups.is_restoring();
                 allocator.adapt(member.now(), core.data_bytes(), is_overloaded);
                 core.store().set_sync_drag(member.endpoint.disk_drag());
             }

@@ -14,14 +14,13 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use tracing::debug;
 
-use crate::core::LinkId;
+use crate::core::{LARGE_REQUEST_BYTES, LinkId};
 use crate::guests::Pass;
 use crate::member::Member;
 use crate::turns::Turns;
 
 const KEPT_BUFFER_BYTES: usize = 64 << 10;
-/// A larger request stays in its socket until there is room for it, and only so many bytes of them are read at once.
-const LARGE_BYTES: usize = 256 << 10;
+/// Only so many bytes of large requests are read at once.
 const INTAKE_BYTES: usize = 12 << 20;
 /// The largest transaction, and as much again of watched keys.
 const LONGEST_FROM_A_GUEST: usize = 80 << 20;
@@ -146,9 +145,9 @@ async fn read_request<'a>(
     frames: &mut FrameReader<&LinkSocket>,
 ) -> Result<(Forward<Request>, Option<SemaphorePermit<'a>>), NetError> {
     let length = frames.next_length().await?;
-    if length > LARGE_BYTES {
+    if length > LARGE_REQUEST_BYTES {
         let permit = member.gateways.intake.0.acquire_many(length.min(INTAKE_BYTES) as u32).await.ok();
-        while !member.node.borrow().has_room_for_large() {
+        while !member.node.borrow().has_room_for_large(length) {
             member.gateways.flushed.notified().await;
         }
         if let Ok(request) = timeout(LONGEST_INTAKE, frames.next()).await {
@@ -170,7 +169,7 @@ async fn write_answers(
         std::mem::swap(&mut sending, &mut link.queued.borrow_mut());
         socket.send(&sending, LONGEST_STALL).await?;
         member.gateways.sent_bytes.update(|bytes| bytes + sending.len() as u64);
-        let was_held_up = sending.len() > LARGE_BYTES || !member.node.borrow().has_room_for(id);
+        let was_held_up = sending.len() > LARGE_REQUEST_BYTES || !member.node.borrow().has_room_for(id);
         // Most often nothing waits for this, and the pump needn't run.
         let mut core = if was_held_up { member.feed() } else { member.node.borrow_mut() };
         core.note_unsent(id, link.queued.borrow().len());

@@ -25,6 +25,8 @@ const KEPT_BUFFER_BYTES: usize = 64 << 10;
 const KEPT_MESSAGES: usize = 256;
 /// About how much is encoded for one write.
 const WRITE_BYTES: usize = 256 << 10;
+/// A larger message is encoded in parts of this size, so that no link holds a copy of all of it.
+const PART_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
 struct Link {
@@ -40,10 +42,15 @@ struct Link {
 }
 
 impl Link {
-    fn encode_some(&self, buffer: &mut Vec<u8>, most_bytes: usize) {
-        let mut queued = self.queued.borrow_mut();
+    /// Returns a message that is to follow in parts.
+    fn encode_some(&self, buffer: &mut Vec<u8>, most_bytes: usize) -> Option<Message> {
+        let (mut queued, mut large) = (self.queued.borrow_mut(), None);
         while let Some(message) = queued.pop_front_if(|_| buffer.len() < most_bytes) {
             self.queued_bytes.update(|bytes| bytes - message.bytes());
+            if message.bytes() > PART_BYTES {
+                large = Some(message);
+                break;
+            }
             buffer.reserve(message.bytes());
             frame::encode(&message, buffer).expect("requests are limited to far less than a frame");
         }
@@ -52,6 +59,7 @@ impl Link {
         } else {
             self.has_queued.notify_one();
         }
+        large
     }
 }
 
@@ -203,9 +211,19 @@ async fn write_messages(member: &Member, to: MemberId, socket: &LinkSocket, link
         gate.opened().await;
         let delay = gate.delay();
         // An acted delay is to slow each message, and not to narrow the link.
-        link.encode_some(&mut sending, if delay.is_zero() { WRITE_BYTES } else { usize::MAX });
+        let large = link.encode_some(&mut sending, if delay.is_zero() { WRITE_BYTES } else { usize::MAX });
         gate.hold_back(delay).await;
         socket.send(&sending, UNACKNOWLEDGED).await?;
+        if let Some(message) = large {
+            for start in (0..).step_by(PART_BYTES) {
+                sending.clear();
+                let is_last = frame::encode_part(&message, start..start + PART_BYTES, &mut sending)?;
+                socket.send(&sending, UNACKNOWLEDGED).await?;
+                if is_last {
+                    break;
+                }
+            }
+        }
         sending.clear();
         sending.shrink_to(KEPT_BUFFER_BYTES);
     }

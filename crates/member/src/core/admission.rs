@@ -54,6 +54,10 @@ const WAITING_BYTES: usize = 12 << 20;
 /// of them count toward neither limit. Any more are given back after the next, if they keep a link from being read.
 const PARKED_BYTES: usize = 18 << 20;
 const LONGEST_BLOCKAGE: Duration = Duration::from_millis(100);
+/// A larger request stays in its socket until there is room for it.
+pub const LARGE_REQUEST_BYTES: usize = 256 << 10;
+/// A member holds a request twice, and so may each follower. So none of this size is read while another is under way.
+const HUGE_REQUEST_BYTES: usize = 16 << 20;
 /// The limit for all links' unsent answers. A link that is stuck with the largest reply leaves room for some values.
 const UNSENT_BYTES: usize = 88 << 20;
 /// A reply of this size needs none of that.
@@ -109,6 +113,8 @@ struct Unfinished {
 
 #[derive(Default)]
 struct Link {
+    /// When its latest [large](LARGE_REQUEST_BYTES) request was read.
+    large_at: Time,
     waiting_bytes: usize,
     unsent_bytes: usize,
 }
@@ -209,6 +215,13 @@ impl<C: Command> Admission<C> {
             arrived,
             reads_from: arrived,
         };
+        // A small request that was late only for the large ones before it would come again behind as many, for ever.
+        let open = self.links.get_mut(&link).expect("it was just entered");
+        if request.bytes() > LARGE_REQUEST_BYTES {
+            open.large_at = node.now();
+        } else {
+            (request.arrived, request.reads_from) = (arrived.max(open.large_at), arrived.max(open.large_at));
+        }
         if let Some(Unfinished { reads, quota, spending, .. }) =
             self.unfinished.remove(&(link, request.forward.id.request))
         {
@@ -310,7 +323,14 @@ impl<C: Command> Admission<C> {
         open.waiting_bytes.saturating_sub(self.parked_bytes.get(&link).copied().unwrap_or(0))
     }
 
-    pub fn has_room_for_large(&self) -> bool {
+    pub fn has_room_for_large(&self, bytes: usize) -> bool {
+        let is_huge = |(_, started): (_, &Started)| started.bytes - started.read_bytes >= HUGE_REQUEST_BYTES;
+        let follows_a_huge_one =
+            || self.started_bytes >= HUGE_REQUEST_BYTES && self.started.iter().any(is_huge);
+        self.are_few_waiting() && (bytes < HUGE_REQUEST_BYTES || !follows_a_huge_one())
+    }
+
+    fn are_few_waiting(&self) -> bool {
         self.links.iter().map(|(link, open)| self.unparked_bytes(*link, open)).sum::<usize>() < WAITING_BYTES
     }
 
@@ -412,7 +432,7 @@ impl<C: Command> Admission<C> {
             left -= *parked;
             *self.parked_bytes.entry(*link).or_default() += *parked;
         }
-        let mut has_room_for_large = writes.is_empty() || self.has_room_for_large();
+        let mut has_room_for_large = writes.is_empty() || self.are_few_waiting();
         for (_, bytes, arrived, turn @ (link, _), parked) in writes.into_iter().rev() {
             // The line may have large requests behind a small one.
             let is_in_the_way = (parked < bytes || self.lines[&turn].len() > 1)
@@ -426,7 +446,7 @@ impl<C: Command> Admission<C> {
                     self.turns.retain(|other| *other != turn);
                 }
                 self.give_back(now, link, request, Duration::ZERO);
-                has_room_for_large = self.has_room_for_large();
+                has_room_for_large = self.are_few_waiting();
             }
         }
         self.answers.len() > answers

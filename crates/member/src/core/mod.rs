@@ -43,7 +43,7 @@ use ebb_replication::{Node, Output};
 use ebb_storage::{DiskStore, MemoryStore};
 
 use self::admission::Admission;
-pub use self::admission::LinkId;
+pub use self::admission::{LARGE_REQUEST_BYTES, LinkId};
 pub use self::forwarded::{Command, Forwarded};
 pub use self::guests::{Guest, Malformed};
 pub use self::meter::RequestMeter;
@@ -375,8 +375,8 @@ impl<S: MemberStore, C: Command> Core<S, C> {
     }
 
     /// Whether to read a large request, from any link.
-    pub fn has_room_for_large(&self) -> bool {
-        self.admission.has_room_for_large()
+    pub fn has_room_for_large(&self, bytes: usize) -> bool {
+        self.admission.has_room_for_large(bytes)
     }
 
     /// Says how many bytes of answers a link has yet to send.

@@ -26,9 +26,13 @@ const SWEEP_LENGTH_PERCENT: u64 = 20;
 const REPLICAS_IN_A_WINDOW: u64 = 20_000;
 /// A shard that is short of room is flushed this often, since only a flush finds garbage.
 const COMPACT_FLUSH_GAP: Duration = Duration::from_secs(2);
+/// While larger entries come, a member holds several more copies of them outside its store, as they cross the network.
+const HUGE_ENTRY_BYTES: u64 = 16 << 20;
 
 #[derive(Default)]
 pub struct Flushes {
+    /// By the clock. Until then the window leaves room for those copies.
+    huge_until: u64,
     /// By the clock. Replicas with older entries are yet to be flushed in this sweep.
     sweep_began: u64,
     /// The sweep's next flush is due at this clock, and each later one a step further.
@@ -55,9 +59,21 @@ impl DiskStore {
         self.log.set_alarm(*flushes.next_for_compact_shards.get_or_insert(now + COMPACT_FLUSH_GAP) - now);
     }
 
-    /// What the replicas' own state leaves of the window.
+    /// Due once an entry has been counted on the clock.
+    pub(super) fn note_entry(&mut self, bytes: u64) {
+        if bytes >= HUGE_ENTRY_BYTES {
+            self.flushes.huge_until = self.clock + self.limits.window_bytes;
+        }
+    }
+
+    /// Whether the last window's worth of entries had one of many megabytes.
+    pub fn has_huge_entries(&self) -> bool {
+        self.clock < self.flushes.huge_until
+    }
+
+    /// What the replicas' own state, and the copies of huge entries, leave of the window.
     pub(super) fn window_bytes(&self) -> u64 {
-        let whole = self.limits.window_bytes;
+        let whole = self.limits.window_bytes / if self.has_huge_entries() { 2 } else { 1 };
         whole - whole * (self.replicas.len() as u64).min(REPLICAS_IN_A_WINDOW * 3 / 4) / REPLICAS_IN_A_WINDOW
     }
 

@@ -107,6 +107,7 @@ impl Store for DiskStore {
             self.clock += replica.backlog.push(stored);
             replica.oldest.get_or_insert(now);
         }
+        entries.iter().for_each(|entry| self.note_entry(entry.size() as u64));
     }
 
     fn entries(&mut self, shard: ShardId, from: u64, max_bytes: usize) -> Result<Vec<Entry>, ReadError> {

@@ -231,10 +231,34 @@ fn large_writes_that_wait_for_room_leave_their_link_open_and_the_oldest_keep_the
     for (key, given_back) in [("a", 0), ("b", 0), ("c", 0), ("d", 1), ("e", 1)] {
         cluster.send(set(key, 8 << 20));
         assert_eq!(cluster.pass(150), vec![Verdict::Late; given_back], "{key}");
-        assert!(cluster.members[0].has_room_for(1) && cluster.members[0].has_room_for_large(), "{key}");
+        assert!(
+            cluster.members[0].has_room_for(1) && cluster.members[0].has_room_for_large(8 << 20),
+            "{key}"
+        );
     }
     cluster.members[0].store_mut().lacks_room_for.clear();
     assert_eq!(cluster.pass(150), vec![Verdict::Done("+OK\r\n".into()); 3]);
+}
+
+#[test]
+fn a_read_is_not_given_back_for_having_lain_behind_a_large_write() {
+    for (bytes, verdict) in [(100, Verdict::Late), (1 << 20, Verdict::Done("$-1\r\n".into()))] {
+        let mut cluster = Cluster::new();
+        cluster.pass(1000);
+        cluster.ask(set("key", bytes));
+        cluster.members[0].note_unread_for(Time::from_millis(900));
+        assert_eq!(cluster.ask(Request::get("other".into())), [verdict]);
+    }
+}
+
+#[test]
+fn no_huge_request_is_read_while_another_is_under_way() {
+    let mut cluster = Cluster::new();
+    let has_room = |cluster: &Cluster| [8, 20].map(|mib| cluster.members[0].has_room_for_large(mib << 20));
+    cluster.send(set("key", 20 << 20));
+    assert_eq!(has_room(&cluster), [true, false]);
+    cluster.run();
+    assert_eq!(has_room(&cluster), [true, true]);
 }
 
 #[test]
