@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ebb_gateway::wire::{Answer, Forward, Verdict};
 use ebb_net::{FrameReader, LinkSocket, NetError, Socket, frame};
+use ebb_protocol::slots::MAX_VALUE_BYTES;
 use ebb_resp::Request;
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
@@ -24,7 +25,8 @@ const KEPT_BUFFER_BYTES: usize = 64 << 10;
 const INTAKE_BYTES: usize = 12 << 20;
 /// The largest transaction, and as much again of watched keys.
 const LONGEST_FROM_A_GUEST: usize = 80 << 20;
-/// A gateway that stops in the middle of one holds up the others for no longer.
+/// A gateway that stops in the middle of one holds up the others for no longer, or for that much for each value's worth
+/// of a larger one. A busy machine would otherwise read the largest from all its links at once.
 const LONGEST_INTAKE: Duration = Duration::from_secs(1);
 
 /// A gateway that takes none of its answers for this long loses its link, which frees them.
@@ -150,7 +152,9 @@ async fn read_request<'a>(
         while !member.node.borrow().has_room_for_large(length) {
             member.gateways.flushed.notified().await;
         }
-        if let Ok(request) = timeout(LONGEST_INTAKE, frames.next()).await {
+        if let Ok(request) =
+            timeout(LONGEST_INTAKE * (length / MAX_VALUE_BYTES).clamp(1, 4) as u32, frames.next()).await
+        {
             return Ok((request?, permit));
         }
     }
