@@ -57,7 +57,14 @@ pub async fn run(client: &Client, options: Options, format: Format) -> Result<()
 
 fn read(options: Options, take: impl FnMut(Item) -> Result<()>) -> Result<()> {
     match options.file {
-        None => read_server(&options.from.unwrap_or_default(), take),
+        None => {
+            for database in read_server(&options.from.unwrap_or_default(), take)? {
+                output::note(&format!(
+                    "warning: the server also has keys in database {database}; to import those, end the URL with /{database}"
+                ));
+            }
+            Ok(())
+        }
         Some(path) if path.as_os_str() == "-" => read_export(io::stdin().lock(), take),
         Some(path) => {
             let file = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;

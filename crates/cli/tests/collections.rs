@@ -249,8 +249,10 @@ fn each_type_is_imported_from_a_server_and_what_does_not_fit_is_named() {
     call(&mut source, &format!("RPUSH Long{}", " 1".repeat(600_000)));
     call(&mut source, "XADD Stream * f v");
     let has_field_deadlines = give_a_field_a_deadline(&mut source);
+    ["SELECT 3", "SET Elsewhere v"].into_iter().for_each(|line| drop(call(&mut source, line)));
 
     let import = ebb.run(&format!("import db --from redis://{address} -o json")).exited(1, "the import");
+    assert!(import.stderr.contains("keys in database 3") && !import.stderr.contains("database 0"));
     let report: serde_json::Value = serde_json::from_str(&import.stdout).unwrap();
     assert_eq!(BTreeSet::from_iter(items(&report["skippedKeys"]).iter().map(|it| text(&it["key"]))), skipped);
     assert_eq!(has_a_fields_deadline(&mut log_in_as_proxy(&ebb.endpoint("db"))), has_field_deadlines);

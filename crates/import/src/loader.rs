@@ -210,8 +210,10 @@ impl Target {
         let expiry = deadline.map(expiry_for);
         let of_fields = Vec::from_iter(field_deadlines.iter().map(|(field, it)| (field, expiry_for(*it))));
         let (is_string, only_missing) = (*value_type == ValueType::String, self.mode == Mode::OnlyMissing);
+        // Each field's deadline repeats the key, and a long one would make the transaction too large.
+        let needs_scratch = only_missing || !of_fields.is_empty() && key.len() > SCRATCH.len();
         let scratch =
-            (only_missing && !is_string).then(|| [b"{", tag_of(slot_of(key)), b"}", SCRATCH].concat());
+            (needs_scratch && !is_string).then(|| [b"{", tag_of(slot_of(key)), b"}", SCRATCH].concat());
         let built = scratch.as_deref().unwrap_or(key);
         let mut make = vec![ebb_resp::maker_of(*value_type).as_bytes(), built];
         make.extend(words.iter().map(Vec::as_slice));
@@ -229,6 +231,9 @@ impl Target {
             .extend(expiry.iter().map(|([_, name, _], time)| vec![name.as_bytes(), built, time.as_bytes()]));
         if only_missing {
             commands.extend([vec![b"RENAMENX", built, key], vec![b"DEL", built]]);
+        } else if scratch.is_some() {
+            // With every field expired, there is nothing to rename.
+            commands.extend([vec![&b"DEL"[..], key], vec![b"RENAME", built, key]]);
         }
         commands.push(vec![b"EXEC"]);
         commands.iter().for_each(|words| write_command(words, out));

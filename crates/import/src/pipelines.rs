@@ -9,6 +9,8 @@ use crate::Deadline;
 
 /// Of the values that are asked for at once.
 pub(crate) const MOST_BYTES: usize = 16 << 20;
+/// In milliseconds. Any longer life could end after the last time that can be named, once it has been sent on.
+const LONGEST_LIFE: u64 = (1 << 63) - (1 << 42);
 
 pub(crate) fn ask(
     connection: &mut Connection,
@@ -24,7 +26,9 @@ pub(crate) fn ask(
 
 /// `life` is as `PTTL` gave it by `now`.
 pub(crate) fn deadline(now: Instant, life: i64) -> Option<Deadline> {
-    u64::try_from(life).ok().map(|life| Deadline::Monotonic(now + Duration::from_millis(life)))
+    u64::try_from(life)
+        .ok()
+        .map(|life| Deadline::Monotonic(now + Duration::from_millis(life.min(LONGEST_LIFE))))
 }
 
 /// An error of one command is its reply.

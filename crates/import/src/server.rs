@@ -29,19 +29,30 @@ fn connect(client: &Client) -> Result<Connection> {
     Ok(connection)
 }
 
-pub fn read_server(url: &str, mut take: impl FnMut(Item) -> Result<()>) -> Result<()> {
+/// Returns the server's other databases that have keys, which it leaves out.
+pub fn read_server(url: &str, mut take: impl FnMut(Item) -> Result<()>) -> Result<BTreeSet<i64>> {
     let first =
         url.into_connection_info().context("--from takes redis://[USER:PASSWORD@]HOST[:PORT][/DATABASE]")?;
     let before = settled_primaries(&first)?;
     let nodes = before.iter().map(|it| at(&first, &it.host, it.port));
+    let mut others = BTreeSet::new();
     for node in nodes.chain(before.is_empty().then(|| first.clone())) {
-        scan(&node, &mut take).with_context(|| format!("cannot read from {}", node.addr()))?;
+        let read = scan(&node, &mut take).and_then(|()| databases_in_use(&node));
+        others.extend(read.with_context(|| format!("cannot read from {}", node.addr()))?);
     }
     ensure!(
         settled_primaries(&first)? == before,
         "the source's slots have moved, so keys may be missing; import again"
     );
-    Ok(())
+    others.remove(&first.redis_settings().db());
+    Ok(others)
+}
+
+fn databases_in_use(node: &ConnectionInfo) -> Result<Vec<i64>> {
+    let info: String =
+        redis::cmd("INFO").arg("keyspace").query(&mut connect(&Client::open(node.clone())?)?)?;
+    let number = |line: &str| line.strip_prefix("db")?.split_once(':')?.0.parse().ok();
+    Ok(info.lines().filter(|line| !line.contains(":keys=0,")).filter_map(number).collect())
 }
 
 /// Those with slots, once every primary agrees on them and is moving none. Empty for a server that is in no cluster.
