@@ -31,13 +31,20 @@ A suspension moves both of the others, and so still counts.
 
 The same test booted an installation without half of its keepers, which were another cluster's hosts. The time stayed unknown, so a serving cluster refused its local gateways' tokens. Ports are now told the time as soon as most of the hosts that have been heard confirm it. Storing an end still waits for the keepers.
 
+## Ties
+
+A control machine that is also a keeper had [two voices](bugs/tie-of-clocks-ends-credentials.md) while another keeper was late. Waiting for that keeper was first rejected, since one wrong keeper would then stop every token. But a token with no end needs no
+clock. So in a tie the keepers count as read, and the time as unknown. Other hosts can still break the tie by confirming the orchestrator's clock.
+
+Going by the earlier of the two times would let a slow clock lengthen a token. Counting the orchestrator's vote only if no keeper shares its machine would spare some refusals, but addresses don't show that, so each report would need the boot's id.
+
 ## What it costs
 
 A report is about 40 bytes longer. Polls last 0.5 s in place of 10 s until a second after the keepers were heard. Three fields of JSON are new, and 0.6.0 goes on as before without them.
 
 ## What is left
 
-- At a start, a control machine that is also a keeper has two voices. If its clock is ahead and the third keeper is late, its time counts (`one_clock_and_a_late_keeper_end_credentials`). Refusing in a tie would let one wrong keeper stop every token.
+- At a start, a control machine that is also a keeper still has two voices in a gap of under a minute.
 - At a start, most keepers' clocks overrule a right orchestrator's.
 - An installation on one machine has one clock. Only its countdowns protect it.
 - With most keepers away after a restart, a lone controller lets tokens read by its own clock.

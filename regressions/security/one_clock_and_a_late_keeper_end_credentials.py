@@ -7,7 +7,6 @@ local gateway's token of 24 h, must still work.
 
 --control starts c-1 with the others.
 """
-# Expected to fail: the bug is open.
 
 import struct
 

@@ -127,6 +127,8 @@ fn decide(mut core: Core, clock: Clock, queue: &mpsc::Receiver<Job>, decisions: 
                         Ok((reply, entries)) => (Ok((reply, core.objects().version)), entries),
                         Err(error) => (Err(error), Vec::new()),
                     };
+                // Whoever hears that the keepers have been read must find their time known.
+                clock.1.note_majority(core.majority_of_clocks(), clock.0);
                 if is_promise {
                     Some(Decided { entries, reply: Some((answer, result)) })
                 } else {

@@ -3,7 +3,7 @@
 //! - An end is stored as a time of day. That is the orchestrator's, unless a [`Majority`] of the keepers' clocks overrules it.
 //!   Once they have been heard, running time is a third voice, so that neither side's jump counts without the other's.
 //! - Whoever enforces an end turns it into one of its [`Countdowns`], which goes by running time from then on.
-//! - After a start, no countdown begins until the keepers have been heard. A port refuses whatever has an end meanwhile.
+//! - After a start, no countdown begins until the keepers have been heard, and one that is silent can't break a tie. A port refuses whatever has an end meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +17,8 @@ use crate::users::{Users, Verifier};
 
 /// Two clocks agree if they are this close.
 const AGREEMENT: Duration = Duration::from_secs(2);
+/// Ordinary drift makes no tie, which would keep credentials from working.
+const TIE: Duration = Duration::from_secs(60);
 /// A reading that was held up looks like one of a clock that was set back, until later ones come.
 const SET_BACK_AFTER: Duration = Duration::from_secs(5);
 
@@ -39,6 +41,13 @@ impl Witnesses {
             return;
         }
         self.0.insert(host.into(), Witness { origin, behind_since: None });
+    }
+
+    /// Whether the keepers are evenly split between two times, and one has yet to be heard. The orchestrator's own clock
+    /// can't decide, since it may be on either side's machine.
+    pub fn are_tied(&self, keepers: &BTreeSet<&str>) -> bool {
+        self.majority(keepers).0.is_some_and(|(earlier, later)| later - earlier > TIE)
+            && keepers.iter().any(|it| !self.0.contains_key(*it))
     }
 
     pub fn majority(&self, keepers: &BTreeSet<&str>) -> Majority {

@@ -172,7 +172,15 @@ impl Access<'_> {
             }
             TokenState::Revoked => false,
         };
-        let validity = if is_in_doubt { Err(Error::refused(doubt())) } else { state.check(&grant.name) };
+        let has_an_end = |it: &TokenRecord| it.expires.is_some() && !it.revoked;
+        let is_tied = self.service.currency.is_established()
+            && self.service.feed.clocks().1 == CredentialClock::Unknown
+            && self.service.feed.read().objects.token(&grant.name).is_some_and(has_an_end);
+        let validity = match (is_tied && state != TokenState::Revoked, is_in_doubt) {
+            (true, _) => Err(Error::refused(crate::core::TIED_CLOCKS)),
+            (_, true) => Err(Error::refused(doubt())),
+            _ => state.check(&grant.name),
+        };
         Ok((grant, validity))
     }
 

@@ -9,6 +9,9 @@ use jiff::Timestamp;
 
 use super::{Core, Now, Transaction};
 
+pub const TIED_CLOCKS: &str = "the keepers' clocks disagree, and one that could decide is away, so no lifetime can be \
+                               judged; put the wrong clock right, or bring that host back";
+
 #[derive(Default)]
 pub(super) struct Clocks {
     witnesses: Witnesses,
@@ -19,6 +22,8 @@ pub(super) struct Clocks {
     is_settled: bool,
     /// Until then, the clocks of the hosts that have been heard, if they confirm this controller's.
     confirming: Option<Majority>,
+    /// Those that have been heard since the start leave it to one that hasn't.
+    is_tied: bool,
 }
 
 fn since_1970(time: Timestamp) -> Duration {
@@ -58,6 +63,7 @@ impl Transaction<'_> {
             let of_hosts = clocks.witnesses.majority(&objects.hosts.keys().map(String::as_str).collect());
             clocks.confirming =
                 Some(of_hosts).filter(|it| it.confirms(since_1970(self.now.wall), self.now.monotonic));
+            clocks.is_tied = clocks.confirming.is_none() && clocks.witnesses.are_tied(&keepers);
         }
         let is_awaited = |name: &&&str| {
             objects.hosts.get(**name).is_some_and(|it| it.ready) && !saved.contains_key(**name)
@@ -72,11 +78,11 @@ impl Transaction<'_> {
         }
     }
 
-    /// Before a token is believed, or a stored end is acted on.
+    /// Before a token is believed, or a stored end is acted on. A tie stops only the credentials that have an end.
     pub(super) fn settle_clocks(&mut self) -> Result<()> {
         let compared = self.compare_clocks();
         self.check_no_revocation_is_missed().and(compared)?;
-        self.core.clocks.is_settled = true;
+        self.core.clocks.is_settled = !self.core.clocks.is_tied;
         Ok(())
     }
 
@@ -92,6 +98,9 @@ impl Transaction<'_> {
     /// The end of a credential that is to last this long. `None` if that is beyond the calendar.
     pub(super) fn end_after(&mut self, life: Duration) -> Result<Option<Timestamp>> {
         self.compare_clocks()?;
+        if self.core.clocks.is_tied {
+            return Err(Error::conflict(TIED_CLOCKS));
+        }
         Ok(self.credential_time().checked_add(life).ok())
     }
 }

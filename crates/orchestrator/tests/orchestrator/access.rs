@@ -295,6 +295,36 @@ fn a_wrong_clock_at_a_start_neither_ends_nor_lengthens_a_credential() {
 }
 
 #[test]
+fn a_tie_among_the_keepers_clocks_ends_no_credential_and_stops_no_lasting_token() {
+    let mut story = Story::with_cluster();
+    create_token(&mut story, "lee", CallerRole::Admin, Some(Duration::from_hours(24)));
+    let error = jiff::SignedDuration::from_hours(48);
+    story.now.wall += error;
+    story.restart();
+    let pass = |story: &mut Story, zones: &[&str]| {
+        for zone in zones {
+            let records = story.objects().records_for(&format!("{zone}-1")).cloned().collect();
+            let join = Request::Join(Join { records, ..join_of(zone) });
+            story.core.handle(join, &story.observed, story.now).unwrap();
+        }
+        for _ in 0..30 {
+            for (index, host) in zones.iter().map(|zone| format!("{zone}-1")).enumerate() {
+                let saved = highest_serial(story.objects().records_for(&host));
+                let clock = Some(if index < 2 { story.now.wall } else { story.now.wall - error });
+                let report = Request::Report(Report { host, saved, clock, ..Report::default() });
+                story.core.handle(report, &story.observed, story.now).unwrap();
+            }
+            story.advance(Duration::from_secs(1));
+        }
+        story.core.handle(Request::CheckRecords, &story.observed, story.now).unwrap();
+        assert!(!story.objects().token("lee").unwrap().expired);
+        story.core.majority_of_clocks().is_some()
+    };
+    assert!(!pass(&mut story, &ZONES[..4]), "ports are told no time");
+    assert!(pass(&mut story, &ZONES));
+}
+
+#[test]
 fn a_copy_from_before_the_first_host_believes_no_token_until_hosts_have_joined() {
     let mut story = Story::empty();
     story.send(Request::BeginCopy(Copied::Files)).unwrap();
