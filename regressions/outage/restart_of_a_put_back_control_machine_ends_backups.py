@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """The only control machine's home is put back from its files, while three storage machines serve on their original disks.
 It is restarted before their agents, which stand still for some seconds, have reached it.
 

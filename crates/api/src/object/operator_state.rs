@@ -83,6 +83,18 @@ pub struct OperatorState {
     /// The orchestrator sets this, since it has clients' latency.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub throttle: Option<Throttle>,
+    /// The orchestrator sets this at `ebb up --from-copy`. It counts only in that copy.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub continuity: Option<(crate::CopyId, Continuity)>,
+}
+
+/// What speaks for a copied store's cluster being the original.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Continuity {
+    /// Any of these, if a host that joins still runs it. Each is a pod, its process's id, and when that started.
+    Awaited(BTreeSet<(crate::Uid, u32, Timestamp)>),
+    Shown,
 }
 
 impl Default for OperatorState {
@@ -117,6 +129,7 @@ impl Default for OperatorState {
             holds_leavers: false,
             held_leavers: BTreeSet::new(),
             throttle: None,
+            continuity: None,
         }
     }
 }

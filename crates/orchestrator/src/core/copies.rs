@@ -4,41 +4,36 @@
 //! had it or a host brings it later, and its places are its original's. The one exception is a cluster with a member
 //! that has run since before the store's files were copied, since no copy of a disk has a process.
 
-use std::collections::BTreeSet;
-
-use ebb_api::{Change, Cluster, Copied, CopyId, Error, OperatorLease, Pod, RecordKey, Result, Uid};
+use ebb_api::{
+    Change, Cluster, Continuity, Copied, CopyId, Error, OperatorLease, Pod, RecordKey, Result, Uid,
+};
 use jiff::Timestamp;
 use rand::Rng;
 
 use super::Transaction;
 
-type Process = (Uid, u32, Timestamp);
-
-/// What speaks for an inherited cluster being the original.
-pub(super) enum Continuity {
-    /// Any of these, if a host that joins still runs it.
-    Awaited(BTreeSet<Process>),
-    Shown,
-}
-
-fn process_of(pod: &Pod) -> Option<Process> {
+fn process_of(pod: &Pod) -> Option<(Uid, u32, Timestamp)> {
     Some((pod.metadata.uid, pod.status.pid?, pod.status.started_at?))
 }
 
 impl Transaction<'_> {
     /// No host may have joined in this term, or the store would know the copy's own processes.
     pub(super) fn begin_copy(&mut self, copied: Copied) {
-        let objects = self.objects();
+        let copy = CopyId(self.core.random.random_range(1..1 << 53));
         let may_be_original = |it: &&Cluster| {
-            copied == Copied::Files && self.core.heard.is_empty() && !objects.is_inherited(it)
+            copied == Copied::Files && self.core.heard.is_empty() && !self.objects().is_inherited(it)
         };
-        let awaited = |cluster: &Cluster| {
-            let processes = objects.pods_of(cluster.name()).filter_map(|(_, pod)| process_of(pod));
-            (cluster.id, Continuity::Awaited(processes.collect()))
-        };
-        self.core.continuity = objects.clusters.values().filter(may_be_original).map(awaited).collect();
-        let copy = Some(CopyId(self.core.random.random_range(1..1 << 53)));
-        self.change(Change::Lease(OperatorLease { copy, ..self.objects().lease }));
+        for mut cluster in Vec::from_iter(self.objects().clusters.values().filter(may_be_original).cloned()) {
+            let processes = self.objects().pods_of(cluster.name()).filter_map(|(_, pod)| process_of(pod));
+            cluster.state.continuity = Some((copy, Continuity::Awaited(processes.collect())));
+            self.put_cluster(cluster);
+        }
+        self.change(Change::Lease(OperatorLease { copy: Some(copy), ..self.objects().lease }));
+    }
+
+    fn continuity_of<'c>(&self, cluster: &'c Cluster) -> Option<&'c Continuity> {
+        let (copy, continuity) = cluster.state.continuity.as_ref()?;
+        (self.objects().lease.copy == Some(*copy)).then_some(continuity)
     }
 
     /// One that is being created inherits nothing. Any other has a record.
@@ -49,12 +44,13 @@ impl Transaction<'_> {
     }
 
     pub(super) fn note_continuity(&mut self, running: &[Pod]) {
-        for continuity in self.core.continuity.values_mut() {
-            if let Continuity::Awaited(known) = continuity
-                && running.iter().filter_map(process_of).any(|it| known.contains(&it))
-            {
-                *continuity = Continuity::Shown;
-            }
+        let is_shown = |cluster: &&Cluster| {
+            matches!(self.continuity_of(cluster), Some(Continuity::Awaited(known))
+                if running.iter().filter_map(process_of).any(|it| known.contains(&it)))
+        };
+        for mut cluster in Vec::from_iter(self.objects().clusters.values().filter(is_shown).cloned()) {
+            cluster.state.continuity = self.objects().lease.copy.map(|copy| (copy, Continuity::Shown));
+            self.put_cluster(cluster);
         }
     }
 
@@ -62,11 +58,11 @@ impl Transaction<'_> {
         let inherited = self.objects().clusters.values().filter(|it| self.objects().is_inherited(it));
         for mut cluster in Vec::from_iter(inherited.cloned()) {
             cluster.requests.backup_places.judged_in = self.objects().lease.copy;
-            match self.core.continuity.get(&cluster.id) {
+            match self.continuity_of(&cluster) {
                 Some(Continuity::Shown) => self.put_cluster(cluster),
                 Some(Continuity::Awaited(_)) if self.check_store_is_current(cluster.name()).is_err() => {}
                 _ => {
-                    self.core.continuity.remove(&cluster.id);
+                    cluster.state.continuity = None;
                     self.disown(cluster);
                 }
             }

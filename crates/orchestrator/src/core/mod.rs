@@ -63,7 +63,7 @@ pub use self::selection::select;
 pub(crate) use agents::not_joined;
 pub use archive::Page;
 pub(crate) use audit::{AuditEntry, clusters_in};
-pub(crate) use clocks::credential_time;
+pub(crate) use clocks::{TIED_CLOCKS, credential_time};
 pub use commands::clusters_to_observe;
 use ebb_api::{
     Cluster, Grave, Objects, Release, Reply, Request, Result, RootKey, Secret, Serial, Uid, highest_serial,
@@ -152,8 +152,6 @@ pub struct Core {
     buried: BTreeMap<ClusterId, (Cluster, Secret)>,
     /// Destroyed clusters whose folders hosts have shown to be back.
     restored: BTreeSet<ClusterId>,
-    /// Of the clusters that the store had when it was called a copy.
-    continuity: BTreeMap<ClusterId, copies::Continuity>,
     /// When each host's name was last claimed by an agent that was refused.
     contested: BTreeMap<String, Time>,
     /// When each agent that has joined since the start was last heard.
@@ -195,7 +193,6 @@ impl Core {
             removed: BTreeMap::new(),
             buried: BTreeMap::new(),
             restored: BTreeSet::new(),
-            continuity: BTreeMap::new(),
             contested: BTreeMap::new(),
             objects: Objects::default(),
             graves: BTreeMap::new(),

@@ -107,8 +107,15 @@ impl Transaction<'_> {
                 let initialised = state.initialised || cluster.state.initialised;
                 let lineage = state.lineage.max(cluster.state.lineage);
                 let recovered_lineages = cluster.state.recovered_lineages.clone();
-                cluster.state =
-                    OperatorState { next_member, initialised, lineage, recovered_lineages, ..*state };
+                let continuity = cluster.state.continuity.take();
+                cluster.state = OperatorState {
+                    next_member,
+                    initialised,
+                    lineage,
+                    recovered_lineages,
+                    continuity,
+                    ..*state
+                };
             }
             Write::CreateVolume { member, host } => self.create_volume(working, member, &host)?,
             Write::ResizeVolume { member, size } => {

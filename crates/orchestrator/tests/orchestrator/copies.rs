@@ -64,6 +64,19 @@ fn only_a_member_that_outlived_a_copy_of_the_stores_files_keeps_the_backup_going
 }
 
 #[test]
+fn a_member_that_outlived_the_copy_counts_after_a_restart_too() {
+    for joined_before in [0, 2] {
+        let (mut story, disks) = production();
+        start_copy(&mut story, Copied::Files);
+        ZONES[..joined_before].iter().for_each(|zone| join(&mut story, zone, &disks, 2));
+        story.restart();
+        ZONES[..4].iter().for_each(|zone| join(&mut story, zone, &disks, 2));
+        join(&mut story, ZONES[4], &disks, 1);
+        assert!(may_back_up(&story));
+    }
+}
+
+#[test]
 fn a_trials_own_members_prove_nothing_after_an_interrupted_start() {
     for is_repeated in [false, true] {
         let (mut story, disks) = production();
