@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A second controller's machine answers the first one's call, and then lets nothing more in. The admin gives it up. Later the
 first machine reboots.
 

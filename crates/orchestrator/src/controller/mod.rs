@@ -4,6 +4,7 @@
 //! stored into a [`Replica`](crate::replica::Replica), and from then on leads only when elected. It never goes back.
 //! `term` starts what a leader runs, `runner` drives the replica, and `peers` carries its messages.
 
+mod call_back;
 mod copies;
 mod peers;
 mod runner;
@@ -17,6 +18,7 @@ use std::{
 };
 
 use anyhow::Context;
+use call_back::call_back;
 use ebb_api::{
     ControllerLog, ControllerPlace, ControllerRow, Copied, Error, Home, Link, Login, Result, version_numbers,
 };
@@ -80,16 +82,6 @@ enum Company {
     Founding,
     /// There are others already, so its own store is an old one, or a new and empty one.
     Found(Vec<SocketAddr>),
-}
-
-/// There is no way back from being replicated, and a sole replica needs a person after each reboot.
-async fn call_back(newcomer: SocketAddr) -> Result<()> {
-    let call = timeout(Duration::from_secs(3), tokio::net::TcpStream::connect(newcomer));
-    call.await.unwrap_or_else(|elapsed| Err(elapsed.into())).map(drop).map_err(|error| {
-        Error::refused(format!(
-            "the controller cannot reach {newcomer} ({error}); open that port, and join again"
-        ))
-    })
 }
 
 pub fn is_replicated(home: &Home) -> bool {
