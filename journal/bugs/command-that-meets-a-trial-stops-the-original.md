@@ -1,12 +1,13 @@
-# A command that meets a trial copy keeps the original from starting
+# A command that met a trial copy kept the original from starting
 
-**Found by** a model, by accident, while it wrote a script for [the laptop's bug](laptop-of-a-trial-deposes-the-original.md). It is open.
+**Found by** a model, by accident, while it wrote a script for [the laptop's bug](laptop-of-a-trial-deposes-the-original.md).
 
-**How it shows.** A stopped home with a lone controller is copied, and controllers are added to the copy, at the original's address. `ebb status` in the original's home reaches the copy, and exits 0.
-Once the copy is stopped, `ebb up` on the original fails after a minute, since no controller leads. It takes no upgrade. The error names `ebb up --recover-controllers`, after which the cluster converged.
+**How it showed.** A stopped home with a lone controller was copied, and controllers were added to the copy, at the original's address. After one `ebb status` in the original's home, that needed `--recover-controllers`.
 
-**Cause**, going by the code. A command saves the controllers that it hears of in its home's list. The home's controller reads the same list at its start, and takes itself for one of several.
+**Cause.** A command saved the controllers that it heard of in its home's list, which the home's controller believes. By the code, it would save a trial's lineage too.
 
-**Fix.** None has been tried.
+**Fix.** On a control machine, only the controller, the endpoint and the agents write that list. They don't run while a copy has their address.
 
-**Test.** `command_that_meets_a_trial_stops_the_original`, which is expected to fail.
+**Cost.** A command on a stopped control machine no longer remembers new controllers for the next one.
+
+**Tests.** `command_that_meets_a_trial_stops_the_original`.

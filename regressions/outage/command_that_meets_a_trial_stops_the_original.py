@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A stopped home with a lone controller is copied, and adding controllers is rehearsed on the copy, at the same address.
 
 Meanwhile an admin runs `ebb status` in the original's home. Trying a copy does its original no harm, so that must start and lead

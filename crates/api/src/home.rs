@@ -212,7 +212,10 @@ impl Home {
 
 /// A file with the controllers' addresses, by which a process that starts finds them when its own URL is dead.
 #[derive(Clone, Debug)]
-pub struct ControllerList(PathBuf);
+pub struct ControllerList {
+    path: PathBuf,
+    is_read_only: bool,
+}
 
 const LINEAGE_MARK: &str = ", lineage ";
 const CHECKSUM_MARK: &str = ", checksum ";
@@ -231,7 +234,12 @@ fn lineage_prefix(installation: u64) -> String {
 
 impl ControllerList {
     pub fn in_folder(folder: &Path) -> Self {
-        ControllerList(folder.join("controller-addresses"))
+        ControllerList { path: folder.join("controller-addresses"), is_read_only: false }
+    }
+
+    /// Writes to it then do nothing.
+    pub fn read_only(self) -> Self {
+        ControllerList { is_read_only: true, ..self }
     }
 
     pub fn read(&self) -> Vec<SocketAddr> {
@@ -253,7 +261,7 @@ impl ControllerList {
     }
 
     fn text(&self) -> String {
-        fs::read_to_string(&self.0).unwrap_or_default()
+        fs::read_to_string(&self.path).unwrap_or_default()
     }
 
     /// Several processes may call this at once. An empty list removes the file.
@@ -275,16 +283,19 @@ impl ControllerList {
     }
 
     fn update(&self, addresses: &[SocketAddr], new_note: impl Fn() -> Option<String>) -> io::Result<()> {
-        let folder = fs::File::open(self.0.parent().expect("it is in a folder"))?;
+        if self.is_read_only {
+            return Ok(());
+        }
+        let folder = fs::File::open(self.path.parent().expect("it is in a folder"))?;
         folder.lock()?;
         let kept = self.lineage_note();
         match (addresses, new_note()) {
             (_, None) if self.read() == addresses && self.text().contains(&checksum_of(&kept)) => Ok(()),
-            ([], _) => fs::remove_file(&self.0),
+            ([], _) => fs::remove_file(&self.path),
             (_, note) => {
                 let note = note.unwrap_or(kept);
                 let text = Self::format(addresses) + &checksum_of(&note) + &note;
-                ebb_files::replace(&self.0, text.as_bytes())
+                ebb_files::replace(&self.path, text.as_bytes())
             }
         }
     }

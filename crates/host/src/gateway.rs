@@ -132,7 +132,7 @@ pub(crate) async fn run_endpoint(home: &Path) -> Result<()> {
     let setup = Setup::read(&home)?.context("this home has never been started; run `ebb up`")?;
     let ports = Ports { ip: setup.ip, range: setup.ports, memory: Memory::of_this_user() };
     let (mut follower, news) = Follower::new(Unit::new(process::Role::Endpoint, home.root())?);
-    let client = Client::for_home(&home)?;
+    let client = Client::for_daemon(&home, ebb_api::Login::of_home(&home)?)?;
     let mut front = Front::start(None, home.clone(), endpoint_folder(&home), ports, news, &client).await?;
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {

@@ -119,7 +119,7 @@ impl Settings {
         let folder = |up| file.ancestors().nth(up).context("the agent's file is not inside a home");
         Ok(match &self.url {
             Some(url) => Client::for_url_with(url, login, Some(ControllerList::in_folder(folder(1)?)))?,
-            None => Client::for_home_with(&Home::new(folder(3)?)?, login)?,
+            None => Client::for_daemon(&Home::new(folder(3)?)?, login)?,
         })
     }
 }

@@ -74,13 +74,20 @@ impl Client {
         Client::for_home_with(home, Login::of_home(home)?)
     }
 
-    /// For a home that has an orchestrator of its own.
+    /// For a home that has an orchestrator of its own. While that is stopped, a trial copy may answer at its address. So
+    /// this client saves nothing that it hears of the controllers, which the home's own would believe.
     pub fn for_home_with(home: &Home, login: Login) -> Result<Client> {
+        Client::in_home(home, login, home.controller_list().read_only())
+    }
+
+    /// For a process that starts and stops with such a home. It keeps the home's list of controllers up to date.
+    pub fn for_daemon(home: &Home, login: Login) -> Result<Client> {
+        Client::in_home(home, login, home.controller_list())
+    }
+
+    fn in_home(home: &Home, login: Login, list: ControllerList) -> Result<Client> {
         let given = vec![Location::File(home.address_file())];
-        Ok(Client {
-            transport: Transport::new(given, login, Some(home.controller_list()))?,
-            clock: Default::default(),
-        })
+        Ok(Client { transport: Transport::new(given, login, Some(list))?, clock: Default::default() })
     }
 
     /// The time by the orchestrator's clock, once a watch has shown it. Every time in an object is by that clock, so

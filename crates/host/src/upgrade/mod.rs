@@ -17,7 +17,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use ebb_api::{Client, Filter, Upgrade};
+use ebb_api::{Client, Filter, Login, Upgrade};
 use ebb_protocol::format;
 use tokio::time::sleep;
 
@@ -82,7 +82,7 @@ pub fn follow_as_controller(home: &Path) -> Result<()> {
         // A new installation has no identity yet.
         let client = loop {
             sleep(RECONNECT).await;
-            if let Ok(client) = Client::for_home(&unit.home)
+            if let Ok(client) = Login::of_home(&unit.home).and_then(|it| Client::for_daemon(&unit.home, it))
                 && client.keyring().is_some()
             {
                 break client;
