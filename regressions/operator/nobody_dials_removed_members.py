@@ -6,7 +6,6 @@ namespace's refused connections and the logs' new warnings are counted for 20 s.
 
 --control removes nobody.
 """
-# Expected to fail: the bug is open.
 
 from harness import *
 

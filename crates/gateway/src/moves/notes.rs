@@ -488,6 +488,7 @@ impl Notes {
     }
 
     pub(super) fn note_death(&mut self, gateway: SocketAddr) {
+        self.rankings.note_death(gateway);
         self.unanswered.retain(|(other, _), _| *other != gateway);
         self.rounds.values_mut().filter_map(|it| it.asked.get_mut(&gateway)).for_each(|it| *it = Time::ZERO);
         self.due = self.due.map(|_| Time::ZERO);

@@ -29,6 +29,8 @@ struct Replaced {
     at: Time,
     /// The gateways that have passed their notes on since then.
     passed_on: BTreeSet<SocketAddr>,
+    /// Those that have refused a connection since then. A later process there never had this ranking.
+    dead: BTreeSet<SocketAddr>,
 }
 
 pub(super) struct Rankings {
@@ -87,7 +89,12 @@ impl Rankings {
         if *ranking != self.current {
             self.has_had_a_map |= !ranking.candidates.is_empty();
             let ranking = std::mem::replace(&mut self.current, ranking.clone());
-            self.replaced.push(Replaced { ranking, at: now, passed_on: BTreeSet::new() });
+            self.replaced.push(Replaced {
+                ranking,
+                at: now,
+                passed_on: BTreeSet::new(),
+                dead: BTreeSet::new(),
+            });
         }
     }
 
@@ -113,8 +120,11 @@ impl Rankings {
 
     /// Who is told that this gateway has passed its notes on. Up to fifteen stay, so those spare the ones with no clients.
     pub fn audience(&self) -> BTreeSet<SocketAddr> {
-        let all = self.replaced.iter().map(|old| &old.ranking).chain([&self.current]);
-        let ranked = all.flat_map(|it| &it.candidates).map(|it| it.gateway);
+        let former = self
+            .replaced
+            .iter()
+            .flat_map(|old| old.ranking.candidates.iter().filter(|it| !old.dead.contains(&it.gateway)));
+        let ranked = former.chain(&self.current.candidates).map(|it| it.gateway);
         let others = if self.has_left() { &self.others } else { &self.placed };
         let unranked = others.iter().copied().chain(self.current.endpoint);
         ranked
@@ -122,6 +132,10 @@ impl Rankings {
             .chain(self.has_guests.then_some(ALL_GUESTS))
             .filter(|it| *it != self.me)
             .collect()
+    }
+
+    pub fn note_death(&mut self, gateway: SocketAddr) {
+        self.replaced.iter_mut().for_each(|old| _ = old.dead.insert(gateway));
     }
 
     /// Tells the present ranking from others.

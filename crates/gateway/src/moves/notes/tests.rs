@@ -805,3 +805,21 @@ fn an_inquiry_reaches_holders_that_are_restarting() {
     cluster.cut_off.clear();
     assert!(!cluster.refuses(asker, Some(7), &mut line));
 }
+
+#[test]
+fn a_gateway_that_has_left_stops_writing_to_one_that_is_gone() {
+    for has_refused in [false, true] {
+        let mut cluster = Cluster::new();
+        cluster.wait(1);
+        let (ranking, now) = (ranking(2..GATEWAYS), cluster.now);
+        cluster.running.values_mut().for_each(|it| follow(it, &ranking, now));
+        cluster.wait(1);
+        let leaver = cluster.running.get_mut(&1).unwrap();
+        if has_refused {
+            leaver.note_death(address(0), cluster.now);
+        }
+        let later = (1..30).flat_map(|second| leaver.step(cluster.now + Duration::from_secs(second)).letters);
+        let told = BTreeSet::from_iter(later.map(|letter| letter.to));
+        assert_eq!([0, 2].map(|it| told.contains(&address(it))), [!has_refused, true]);
+    }
+}
