@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ebb_api::words::count;
 use ebb_api::{Drain, Exit, Pod, PodStatus, Release, Snapshot, State, Upgrade};
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::Observation;
+use ebb_protocol::admin::{Hindrance, Observation};
 use jiff::Timestamp;
 
 /// A drain may well double the time of a request, so it takes this many times the usual one to stop a change.
@@ -76,12 +76,19 @@ pub fn judge(
     (verdict, status.drain)
 }
 
+/// Whether the cluster refuses writes for lack of room.
+pub fn is_full(seen: Option<&Observation>) -> bool {
+    seen.is_some_and(|seen| seen.blocked.iter().any(|it| it.kind == Hindrance::Full))
+}
+
 /// Amends a verdict for an upgrade. The cluster needn't finish a change that it is in, nor wait for a host that is away.
+/// If it `was_full` with the release before, it may still be, since it may take the new one to free the room.
 pub fn judge_for_upgrade(
     verdict: Verdict,
     snapshot: &Snapshot,
     seen: Option<&Observation>,
     upgrade: &Upgrade,
+    was_full: bool,
     now: Timestamp,
 ) -> Verdict {
     let is_attended = |member: MemberId| snapshot.host_of(member).is_some_and(|host| host.ready);
@@ -96,9 +103,11 @@ pub fn judge_for_upgrade(
         .pods
         .iter()
         .any(|(member, pod)| is_attended(*member) && pod.status.runs_another_than(release));
+    let lacks_only_room = was_full && is_full(seen) && (down.is_empty() || lacks_only_hosts);
     match verdict {
-        Verdict::Blocked(_) if !lacks_only_hosts => verdict,
-        Verdict::Failed(_) | Verdict::Troubled(_) => verdict,
+        Verdict::Blocked(_) if !lacks_only_hosts && !lacks_only_room => verdict,
+        Verdict::Troubled(_) if !lacks_only_room => verdict,
+        Verdict::Failed(_) => verdict,
         _ if lags || seen.is_none() => Verdict::Busy,
         _ => Verdict::Converged,
     }

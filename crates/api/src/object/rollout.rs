@@ -77,6 +77,9 @@ pub struct RolloutStep {
     pub started_at: Option<Timestamp>,
     /// The mean time of a request just before the change, if there were any.
     pub usual_micros: Option<u64>,
+    /// The cluster was refusing writes for lack of room then.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_full: bool,
     /// What it was expected to move.
     pub bytes: u64,
     pub bytes_left: u64,

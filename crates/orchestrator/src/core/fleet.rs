@@ -217,6 +217,7 @@ impl Transaction<'_> {
                 before,
                 stage: StepStage::Waiting,
                 is_overtaken: false,
+                was_full: false,
                 last_request,
                 replaced_since: Default::default(),
                 holds_cluster: false,

@@ -176,6 +176,7 @@ impl Transaction<'_> {
                     (step.bytes, step.bytes_left) = (preview.bytes_to_move, preview.bytes_to_move);
                     (step.origin, step.made) = (origin, revision(self.objects()));
                     step.usual_micros = gate::usual_micros(observed.get(&cluster));
+                    step.was_full = gate::is_full(observed.get(&cluster));
                     self.core.streaks.remove(&cluster);
                 }
                 Err(refusal) => self.halt(rollout, &cluster, format!("its change is refused: {refusal}")),
@@ -243,7 +244,8 @@ impl Transaction<'_> {
 
     /// Passes a step's cluster through the gate, and halts the rollout if it has failed there.
     fn look(&mut self, rollout: &mut Rollout, index: usize, observed: &Observations) -> Look {
-        let RolloutStep { cluster, before, usual_micros, stage, change, .. } = &rollout.steps[index];
+        let RolloutStep { cluster, before, usual_micros, was_full, stage, change, .. } =
+            &rollout.steps[index];
         let upgrade = self.objects().upgrade().filter(|_| *change == StepChange::Upgrade);
         let is_waiting = *stage == StepStage::Waiting && Guard::RolloutSeesDataMove.holds();
         let (cluster, now) = (cluster.clone(), self.now.monotonic);
@@ -252,8 +254,9 @@ impl Transaction<'_> {
             Some(snapshot) => {
                 let (seen, now) = (observed.get(&cluster), self.now.wall);
                 let (verdict, drain) = gate::judge(&snapshot, seen, generation, *usual_micros, now);
+                let was_full = *was_full || *stage == StepStage::Waiting;
                 match upgrade {
-                    Some(it) => (gate::judge_for_upgrade(verdict, &snapshot, seen, it, now), drain),
+                    Some(it) => (gate::judge_for_upgrade(verdict, &snapshot, seen, it, was_full, now), drain),
                     None => (verdict, drain),
                 }
             }
