@@ -150,8 +150,13 @@ impl Process {
         Process { pid: std::os::unix::process::parent_id(), handle }
     }
 
+    /// Its program, even once that file has been replaced.
+    pub fn program(&self) -> PathBuf {
+        format!("/proc/{}/exe", self.pid).into()
+    }
+
     pub fn program_hash(&self) -> io::Result<String> {
-        ebb_release::hash_of_file(format!("/proc/{}/exe", self.pid).as_ref())
+        ebb_release::hash_of_file(&self.program())
     }
 
     pub fn pid(&self) -> u32 {

@@ -28,6 +28,7 @@ use ebb_host::host_dir::{HostDir, children};
 use ebb_host::memory::Memory;
 use ebb_host::process::{self, Found, Role};
 use ebb_host::{files, limits};
+use ebb_release::{hash_of_file, replaced_path};
 use rustix::process::{Signal, geteuid};
 
 pub use self::connect::ConnectOptions;
@@ -55,21 +56,43 @@ impl Installation {
     }
 
     /// Once a home has had an upgrade, its files are for the programs of that upgrade to write. If this is neither, it
-    /// becomes the settled one, with the same arguments. A command that `converts` leaves an earlier release behind instead.
+    /// becomes the settled one, with the same arguments. Before then it becomes the one whose file it has replaced, if any.
+    /// A command that `converts` leaves an earlier release behind instead.
     pub fn defer_to_its_own_program(&self, converts: bool) -> Result<()> {
         if converts && !self.has_reached_this_release() {
             return Ok(());
         }
         self.set_aside_an_earlier_upgrade()?;
         let (programs, own) = (ebb_release::Programs::of(&self.home), ebb_release::own);
-        let Some(upgrade) = programs.upgrade().filter(|it| it.releases().all(|release| release != own()))
-        else {
-            return Ok(());
+        let (program, name) = match programs.upgrade() {
+            Some(upgrade) if upgrade.releases().any(|release| release == own()) => return Ok(()),
+            Some(upgrade) => {
+                (programs.executable(upgrade.settled()).ok(), format!("ebb {}", upgrade.settled()))
+            }
+            None => (self.first_program()?, "the program that it was started with".into()),
         };
-        let Ok(program) = programs.executable(upgrade.settled()) else { return Ok(()) };
-        eprintln!("this home runs ebb {}, not {}; `ebb upgrade` changes that", upgrade.settled(), own());
+        let Some(program) = program else { return Ok(()) };
+        eprintln!("this home runs {name}, not {}; `ebb upgrade` changes that", own());
         let error = std::process::Command::new(&program).arg0("ebb").args(std::env::args_os().skip(1)).exec();
         Err(error).with_context(|| format!("cannot run {}", program.display()))
+    }
+
+    /// The program that the home ran when this one's file took its place, if that is another.
+    fn first_program(&self) -> Result<Option<PathBuf>> {
+        let running = self.processes()?.into_iter().map(|it| it.process.program());
+        self.keep_replaced_program(running);
+        let is_another = |it: &PathBuf| hash_of_file(it).is_ok_and(|hash| hash != ebb_release::own().hash);
+        Ok(ebb_release::Programs::of(&self.home).first().filter(is_another))
+    }
+
+    /// A full disk is no reason not to start.
+    fn keep_replaced_program(&self, running: impl IntoIterator<Item = PathBuf>) {
+        let is_replaced = |it: &PathBuf| replaced_path(it).is_some_and(|path| path == self.executable);
+        if let Some(program) = running.into_iter().find(is_replaced)
+            && let Err(error) = ebb_release::Programs::of(&self.home).keep_first(&program)
+        {
+            eprintln!("warning: {error:#}");
+        }
     }
 
     pub fn home(&self) -> &Home {
@@ -135,6 +158,7 @@ impl Installation {
         let _turn = self.take_turn();
         let killed = self.stop_gateways()? + process::kill_all(|| self.processes())?;
         let _ = std::fs::remove_file(self.home.orchestrator_pid());
+        let _ = ebb_release::Programs::of(&self.home).forget_first();
         if killed > 0 {
             self.renew_stamp(false);
         }

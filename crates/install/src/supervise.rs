@@ -23,6 +23,7 @@ impl Installation {
         let mut up = Command::new(&self.executable);
         up.arg0("ebb").args(std::env::args_os().skip(1).filter(|it| it != "--foreground"));
         loop {
+            self.keep_replaced_program([ebb_release::own_file().into()]);
             let status = up.status().with_context(|| format!("cannot run {}", self.executable.display()))?;
             if status.success() {
                 up.stdout(Stdio::null());

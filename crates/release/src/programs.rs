@@ -21,9 +21,10 @@ const SPARED_FOR: Duration = Duration::from_secs(600);
 /// ```text
 /// releases/HASH/ebb
 /// releases/upgrade.json    the latest upgrade whose programs are here
+/// releases/first           until there is one, the hash of a program whose file was replaced while it ran
 /// ```
 #[derive(Clone, Debug)]
-pub struct Programs(PathBuf);
+pub struct Programs(pub(crate) PathBuf);
 
 impl Programs {
     pub fn of(home: &Home) -> Programs {
@@ -63,7 +64,7 @@ impl Programs {
     }
 
     /// A folder with the program, and its hash.
-    fn draft(&self, program: &[u8]) -> Result<(TempDir, String)> {
+    pub(crate) fn draft(&self, program: &[u8]) -> Result<(TempDir, String)> {
         let write = || -> Result<_> {
             self.create()?;
             let draft = TempDir::with_prefix_in("draft-", &self.0)?;
@@ -77,7 +78,7 @@ impl Programs {
         write().with_context(|| format!("cannot write to {}", self.0.display()))
     }
 
-    fn keep(&self, draft: TempDir, hash: &str) -> Result<()> {
+    pub(crate) fn keep(&self, draft: TempDir, hash: &str) -> Result<()> {
         let (_turn, folder) = (self.take_turn("lock")?, self.0.join(hash));
         if self.file(hash).is_none() {
             let _ = fs::remove_dir_all(&folder);
@@ -89,10 +90,11 @@ impl Programs {
     }
 
     fn remove_unused(&self) {
-        let upgrade = self.upgrade();
+        let (upgrade, first) = (self.upgrade(), self.first_hash());
         for entry in fs::read_dir(&self.0).into_iter().flatten().flatten() {
             let mut named = upgrade.iter().flat_map(|it| it.releases().chain([&it.from, &it.to]));
-            let is_named = named.any(|it| *it.hash == entry.file_name());
+            let is_named = named.any(|it| *it.hash == entry.file_name())
+                || first.as_ref().is_some_and(|it| **it == entry.file_name());
             let age = entry
                 .metadata()
                 .ok()
@@ -149,6 +151,7 @@ impl Programs {
             let note = serde_json::json!({ "format": 1, "record": record }).to_string();
             let written = ebb_files::replace(&self.note_file(), note.as_bytes());
             written.with_context(|| format!("cannot write {}", self.note_file().display()))?;
+            self.forget_first()?;
             self.remove_unused();
         }
         Ok(())

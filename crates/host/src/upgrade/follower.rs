@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use ebb_api::{
     Client, DaemonReport, DaemonState, RecordKey, Release, Request, RequestRecord, Uid, Upgrade, Watch,
 };
-use ebb_release::own;
+use ebb_release::{Programs, own, own_file, replaced_path};
 use rustix::process::Signal;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -67,6 +67,9 @@ impl Follower {
 
     /// For a process that is always ready to be killed.
     pub async fn follow_in_place(&mut self, client: &Client) -> ! {
+        if self.usable.borrow().is_none() {
+            tokio::spawn(keep_program_once_replaced(self.unit.programs()));
+        }
         loop {
             let next = self.next_program(client).await;
             let Unit { role, path, .. } = &self.unit;
@@ -162,7 +165,7 @@ impl Follower {
         };
         let Some(_turn) = off_thread(turn_to_fetch).await? else { return Ok(()) };
         let program = match release == own() {
-            true => tokio::fs::read(ebb_release::own_file()).await?,
+            true => tokio::fs::read(own_file()).await?,
             false => client.fetch_program(release).await?,
         };
         let (programs, release) = (self.unit.programs(), release.clone());
@@ -199,5 +202,15 @@ impl Follower {
         let (daemon, has_gateway) = (self.unit.daemon()?.0, self.unit.gateway_folder().exists());
         let report = DaemonReport { daemon, runs: own().clone(), record, state, has_gateway };
         Ok(client.request(Request::Daemon(report.into())).await.map(drop)?)
+    }
+}
+
+/// No process would have the program any more after a reboot.
+async fn keep_program_once_replaced(programs: Programs) {
+    while replaced_path(own_file()).is_none() {
+        sleep(RETRY).await;
+    }
+    if let Err(error) = off_thread(move || programs.keep_first(own_file())).await {
+        warn!("{error:#}");
     }
 }
