@@ -71,5 +71,5 @@ then be forgotten by mistake. It would also miss a join that passed the server's
 - A rotation doesn't shut out someone who uses the old key while it runs.
 - Someone with the old token can take a host's identity between the upgrade and that host's return.
 - A host in service can bring forged records to a store, though no token and no program of its own.
-- A host whose home's disk stays full can't save a renewal or a revocation. After 6 days its members get no new links.
+- On a full file system that copies on write, a host [can't save](bugs/full_home_ends_a_hosts_certificate.md) a renewal or a revocation. After 6 days its members get no new links.
 - A host's identity is in one file. If that is damaged, the host needs a new token.

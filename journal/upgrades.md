@@ -15,7 +15,7 @@ The alternatives were reasoned about, and not built. The gateway's part has [its
 | Who restarts members? | Each agent, when a process isn't what the record says | Deleting the pods: an absent host, an old store and a crash midway would each need a case of their own. Now all three are the same comparison. |
 | How do members learn of a finalization? | They look at the home's note twice a second, and only while there is something to finalize | A restart: a second stall, and a second rollout. The price is that new data must carry a mark. |
 | Which program starts after a reboot? | The noted one. Whatever is started looks at the note first, and becomes that. | Replacing `/usr/local/bin/ebb`: it needs root, and fights package managers. |
-| When is the first copy made? | At the first upgrade, from `/proc/self/exe` | At the first `ebb up`: a person who stops everything and replaces the file would silently keep the old one. |
+| When is the first copy made? | At the first upgrade, or [when its file is replaced](bugs/newer-package-and-a-restart.md), from `/proc/self/exe` | At the first `ebb up`: a person who stops everything and replaces the file would silently keep the old one. |
 | Who notices a new agent's failure? | A process of the old program, beside it | A parent, which would see exit codes: systemd and `ebb up` need the agent's pid to stay. |
 | What is a failure? | Three deaths before it has worked, or panics after | The first death: any `kill -9` would roll a fleet back. |
 | The hash | SHA-256, handed from parent to child | XXH3 is faster, but people compare with `sha256sum`. |
@@ -91,8 +91,8 @@ An installation that never upgrades pays one hash of its program in `ebb up`, a 
 ## What remains
 
 - A gateway that crashes after it has the connections closes them. Passing a few first would limit that.
-- A release whose members hang keeps its first cluster down for the gate's 30 s.
-- A late death that is no panic, such as a segmentation fault, looks like a kill, so that machine doesn't fall back. Once the upgrade is at rest, nothing but systemd restarts an agent or a controller.
+- A release whose members hang [keeps its first cluster down](bugs/hung-release-stops-its-first-cluster.md) for the gate's 30 s.
+- Once the upgrade is at rest, nothing but systemd restarts an agent or a controller.
 - Nothing judges a new gateway by its answers. One that is slow goes to every zone.
 - Every machine fetches from the controllers. For 3,600 machines and 35 MB that is 126 GB, or about 100 s at 10 Gbit/s.
 - A hand-over that begins while a cluster's members restart failed an open scan of node-redis in 3 of 12 tries, and in 1 of 6 with no upgrade. With three scans at once and no restart, 11 failed in 12 hand-overs. Neither was traced.

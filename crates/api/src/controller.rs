@@ -15,6 +15,8 @@ pub const PEER_PATH: &str = "/rpc/v1/peer";
 pub const CONTROLLERS_HEADER: &str = "ebb-controllers";
 /// The caller's version. Release 0.4.0 sends none.
 pub const VERSION_HEADER: &str = "ebb-version";
+/// The newest format that the caller can write.
+pub const FORMAT_HEADER: &str = "ebb-format";
 /// For a controller that is given no port. They are below those of members and of outgoing connections, so that none
 /// of those takes it during a restart.
 pub const CHOSEN_PORTS: std::ops::Range<u16> = 10_000..12_000;

@@ -202,6 +202,11 @@ impl Upgrade {
         self.release(self.stage.is_final())
     }
 
+    /// Whether a version is earlier than every one that a machine may yet have to run.
+    pub fn has_left_behind(&self, version: &str) -> bool {
+        self.releases().all(|it| version_numbers(version) < version_numbers(&it.version))
+    }
+
     /// Those that a machine may yet have to run.
     pub fn releases(&self) -> impl Iterator<Item = &Release> {
         let is_over = self.stage.is_undone() && self.controllers == Scope::NONE;
@@ -288,4 +293,17 @@ pub struct UpgradeRow {
     pub waiting_on: Option<String>,
     /// Why it was rolled back, or why a machine has fallen back.
     pub failure: Option<String>,
+}
+
+#[test]
+fn a_release_is_left_behind_only_once_no_rollback_can_reach_it() {
+    let release = |version: &str| Release { version: version.into(), hash: String::new(), formats: 2..=3 };
+    let left_behind_at = |stage| {
+        let upgrade = Upgrade::new(Uid(1), release("0.6.0"), release("0.6.1"), 2);
+        let upgrade = Upgrade { stage, earlier: vec![release("0.5.0")], ..upgrade };
+        ["0.4.0", "0.5.0+ab", "0.6.0+ab", "0.6.1+cd", "0.7.0"].map(|it| upgrade.has_left_behind(it))
+    };
+    assert_eq!(left_behind_at(UpgradeStage::Upgraded), [true, false, false, false, false]);
+    assert_eq!(left_behind_at(UpgradeStage::RolledBack), [true, false, false, false, false]);
+    assert_eq!(left_behind_at(UpgradeStage::Finalizing), [true, true, true, false, false]);
 }

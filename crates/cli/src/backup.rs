@@ -193,6 +193,9 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
     // An earlier instant's would bring back users and passwords that have been revoked since.
     let mut users = parse_settings(&catalog.last.spec)?.users;
     let users_left = if with_users { SavedUsers::new() } else { std::mem::take(&mut users) };
+    if !users.is_empty() {
+        check_restores_users(client).await?;
+    }
     let left_behind = left_behind(&spec, &users_left);
     let mut manifest = Box::new(Manifest::new(name, fitted(spec, members, zones as u32, bytes)));
     manifest.metadata.labels = labels;
@@ -221,6 +224,18 @@ pub async fn restore(client: &Client, options: RestoreOptions, format: Format) -
     let mut outcome = outcome?;
     outcome.messages.push(format!("Left behind: {}.", left_behind.join("; ")));
     outcome::show(outcome, format)
+}
+
+/// An orchestrator from before 0.6.0 would drop the users from the request, and accept the rest.
+async fn check_restores_users(client: &Client) -> Result<()> {
+    let version = client.leaders_version().await?;
+    anyhow::ensure!(
+        ebb_api::version_numbers(&version) >= [0, 6, 0],
+        Error::refused(format!(
+            "the orchestrator runs ebb {version}, which restores no users; upgrade it, or leave out --with-users"
+        ))
+    );
+    Ok(())
 }
 
 /// Keeps the snapshot from being pruned. A store that may only be read will do, unless the snapshot is about to go.

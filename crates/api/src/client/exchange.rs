@@ -55,7 +55,10 @@ pub(super) async fn exchange(
     limit: Duration,
 ) -> Answer {
     let request = link.request(Method::POST, path).header(CONTROLLERS_HEADER, ControllerList::format(known));
-    let request = request.header(crate::VERSION_HEADER, ebb_protocol::format::build().version);
+    let build = ebb_protocol::format::build();
+    let request = request
+        .header(crate::VERSION_HEADER, build.version)
+        .header(crate::FORMAT_HEADER, build.formats.end().to_string());
     let response = match request.json(body).timeout(limit).send().await {
         Ok(response) => response,
         Err(error) if error.is_connect() => return unanswered(link.explain(&error), Reached::Unsent),

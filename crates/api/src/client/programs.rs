@@ -29,6 +29,12 @@ impl Client {
         })
     }
 
+    /// The release that the leading controller runs.
+    pub async fn leaders_version(&self) -> Result<String> {
+        let leader = self.controllers().await?.into_iter().find(|it| it.leader);
+        leader.and_then(|it| it.version).ok_or_else(Error::lost_lead)
+    }
+
     pub async fn wants_program(&self, release: &Release) -> Result<bool> {
         self.query(Query::WantsProgram(release.hash.clone())).await
     }

@@ -215,6 +215,7 @@ async fn join(agent: &Arc<Agent>, host: &RefCell<Host>, ever_joined: bool) -> eb
         pods: host.borrow().pods(),
         ..Join::new(&agent.settings.name, &agent.settings.zone)
     };
+    version::check_orchestrator(agent).await?;
     host.borrow_mut().forget_records();
     Ok((agent.client.join(join).await?, has_volumes))
 }

@@ -1,9 +1,9 @@
-//! Keeps a program of the wrong version away from a host's volumes.
+//! Keeps a program of the wrong version away from a host's volumes, and from its records.
 
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use ebb_api::{Client, ErrorKind, Home, version_numbers};
+use ebb_api::{Client, Error, ErrorKind, Filter, Home, version_numbers};
 use ebb_protocol::launch::DATA;
 use ebb_release::{Programs, own};
 use tokio::time::sleep;
@@ -11,7 +11,7 @@ use tracing::warn;
 
 use super::is_trash;
 use super::pod::Plan;
-use super::shared::RECONNECT;
+use super::shared::{Agent, RECONNECT};
 use crate::host_dir::{HostDir, children};
 
 /// Pods start without the orchestrator only with the version that they last ran, or with one that it has named.
@@ -33,6 +33,24 @@ pub(super) async fn await_consent(client: &Client, home: &Home, dir: &HostDir) -
             verdict => return verdict.context("cannot join"),
         }
     }
+}
+
+/// Due before a join. An orchestrator that was put back from before an upgrade would fail to parse the host's records,
+/// or sign them anew without the fields that it doesn't know. So it hears only of the upgrade, until it has followed that.
+pub(super) async fn check_orchestrator(agent: &Agent) -> ebb_api::Result<()> {
+    let Some(upgrade) = agent.upgrade.borrow().clone() else { return Ok(()) };
+    let version = agent.client.leaders_version().await?;
+    if !upgrade.has_left_behind(&version) {
+        return Ok(());
+    }
+    // The follower then reports the upgrade, and offers its program.
+    let mut watch = agent.client.watch(Filter::Upgrade);
+    watch.refresh().await?;
+    agent.news.tell(&watch);
+    Err(Error::conflict(format!(
+        "the orchestrator runs ebb {version}, and this host joins once it has followed the upgrade to {}",
+        upgrade.settled()
+    )))
 }
 
 /// `ebb internal inspect HOST`. It writes nothing, since the members are running.

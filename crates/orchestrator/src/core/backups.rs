@@ -148,6 +148,7 @@ impl Transaction<'_> {
         }
         cluster.requests.latest.what = format!("restore from {} as of {}", restore.from, restore.at);
         self.put_cluster(cluster);
+        self.move_restores();
         Ok(judged(vec![preview]))
     }
 }

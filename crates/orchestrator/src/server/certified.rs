@@ -38,7 +38,7 @@ pub struct Expired;
 pub struct Generation(pub u64);
 
 /// Marks a request from a machine that has traded a token for a certificate, and has yet to be let in with it. Until then the
-/// certificate is good only for joining, and only while the token is.
+/// certificate is good only for joining and for fetching a program that can, and only while the token is.
 #[derive(Clone)]
 pub struct Applicant {
     host: String,
@@ -59,7 +59,8 @@ impl Applicant {
 
     /// For any call but a join.
     pub fn check(&self, need: &Need) -> Result<(), Error> {
-        if need.right == Right::Connect { Ok(()) } else { Err(crate::core::not_joined(&self.host)) }
+        let is_allowed = need.right == Right::Connect || *need == super::programs::need_to_fetch();
+        if is_allowed { Ok(()) } else { Err(crate::core::not_joined(&self.host)) }
     }
 }
 

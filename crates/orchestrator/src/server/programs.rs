@@ -20,13 +20,17 @@ use super::replies::{failure, json};
 /// Thousands of machines may be fetching at once.
 const CHUNK_BYTES: usize = 32 << 10;
 
+pub fn need_to_fetch() -> Need {
+    Need::new(Right::AnyHost, "fetch a program")
+}
+
 pub fn routes(programs: Programs) -> Routes {
     let take =
         put(take).post(take).layer(DefaultBodyLimit::max(LARGEST_PROGRAM)).with_state(programs.clone());
     let (one, give) = (format!("{PROGRAMS_PATH}/{{hash}}"), get(give).with_state(programs));
     Routes::default()
         .route(PROGRAMS_PATH, |_| Need::new(Right::Entrust, "upgrade").of("a program").audited(), take)
-        .route(&one, |_| Need::new(Right::AnyHost, "fetch a program"), give)
+        .route(&one, |_| need_to_fetch(), give)
 }
 
 /// For a leader, to which a host gives back a program that it has lost.

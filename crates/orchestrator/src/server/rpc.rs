@@ -43,7 +43,7 @@ async fn request(
 ) -> Response {
     let reply = async {
         let request = body.map_err(unreadable)?.0;
-        if retired::host_of(&app, &headers).is_some()
+        if retired::is_retired(&app, &headers)
             && let Some(answer) = retired::answer_request(&app, &request)
         {
             return answer;
@@ -81,17 +81,20 @@ async fn query(
         let query = body.map_err(unreadable)?.0;
         let (need, is_change) =
             (query.need(), matches!(query, Query::Recover { .. } | Query::KillClient { .. }));
+        // A new host with such a release can join only once it has a later one, so its agent may watch before then.
+        let is_an_agents_watch = matches!(query, Query::Changes { filter: Filter::Host(_), .. });
+        if retired::is_retired(&app, &headers)
+            && (applicant.is_none() || is_an_agents_watch)
+            && let Some(answer) = retired::answer_query(&app, &query).await
+        {
+            return answer;
+        }
         applicant.map_or(Ok(()), |it| it.check(&need))?;
         // Before the token is judged, since none that would do can be made yet.
         if matches!(query, Query::LocalGateway(_)) && !Features::of_process().has(Feature::LocalGateways) {
             let why =
                 "members of the release before take no such gateway; run `ebb upgrade --finalize` first";
             return Err(Error::refused(why));
-        }
-        if let Some(host) = retired::host_of(&app, &headers)
-            && let Some(answer) = retired::answer_query(&app, &host, &query).await
-        {
-            return answer;
         }
         let work = answer(&app, query);
         if is_change {

@@ -173,6 +173,55 @@ fn the_way_back_outlasts_a_second_release() {
 }
 
 #[test]
+fn a_restore_gets_the_new_release_once_the_machines_have_it() {
+    for seconds_into_the_upgrade in [0, 20] {
+        let mut fleet = Fleet::new();
+        fleet.story.apply("db", ClusterSpec::new(5)).unwrap();
+        let UpgradeCommand::To { release, pace, .. } = to_next() else { unreachable!() };
+        fleet.ask(UpgradeCommand::To { release, clusters: Selection::All, pace }, &ZONES).unwrap();
+        fleet.run(seconds_into_the_upgrade, &ZONES);
+        let (from, at) = ("file:///backups".into(), fleet.story.now.wall);
+        let restore = Restore { from, cluster: Default::default(), step: 1, at, hold: None, bytes: 0 };
+        let manifest = Manifest::new("restored", ClusterSpec::new(5)).into();
+        fleet.story.command(Command::Restore { manifest, restore, users: Default::default() }).unwrap();
+        fleet.run(20, &ZONES);
+        let objects = fleet.story.objects();
+        let Scope::Only(moved) = &objects.upgrade().unwrap().clusters else { panic!("db has yet to move") };
+        assert!(moved.contains(&objects.clusters["restored"].id));
+    }
+}
+
+#[test]
+fn a_full_cluster_is_upgraded_unless_it_fills_up_only_with_the_new_release() {
+    use ebb_protocol::admin::{Blockage, Hindrance, Observation, ShardCounts};
+
+    let (text, shards, members) = Default::default();
+    let full = Observation {
+        shards: ShardCounts { total: 4, ..ShardCounts::default() },
+        blocked: vec![Blockage { kind: Hindrance::Full, text, shards, members }],
+        ..Observation::default()
+    };
+    let well =
+        ShardCounts { total: 4, writable: 4, fully_replicated: 4, changing: 0, by_copies: [0, 0, 0, 4] };
+    for (was_full, outcome) in [(true, UpgradeStage::Upgraded), (false, UpgradeStage::RolledBack)] {
+        let mut fleet = Fleet::new();
+        fleet.story.apply("db", ClusterSpec::new(5)).unwrap();
+        fleet.ask(to_next(), &ZONES).unwrap();
+        let before =
+            if was_full { full.clone() } else { Observation { shards: well.clone(), ..Default::default() } };
+        fleet.story.observed.insert("db".into(), before);
+        for _ in 0..80 {
+            fleet.run(1, &ZONES);
+            fleet.story.send(Request::AdvanceRollouts).unwrap();
+            if fleet.story.objects().upgrade().unwrap().clusters != Scope::NONE {
+                fleet.story.observed.insert("db".into(), full.clone());
+            }
+        }
+        assert_eq!(fleet.stage(), Some(outcome));
+    }
+}
+
+#[test]
 fn finalizing_takes_no_silence_for_a_yes() {
     let mut fleet = Fleet::new();
     fleet.ask(to_next(), &ZONES).unwrap();

@@ -139,7 +139,25 @@ impl Transaction<'_> {
             return format!("moving the agents and gateways of zone {next} to {}", upgrade.to);
         }
         (upgrade.zones, upgrade.stage) = (Scope::All, UpgradeStage::Clusters);
+        self.add_restores(upgrade);
         format!("the controllers, agents and gateways run {}", upgrade.to)
+    }
+
+    /// Members of a release with an earlier format take a later one's backup for damaged. So once every machine has
+    /// moved, a cluster that is being restored does too. It has no clients yet.
+    fn add_restores(&self, upgrade: &mut Upgrade) {
+        let have_machines_moved = matches!(upgrade.stage, UpgradeStage::Clusters | UpgradeStage::Upgraded);
+        if have_machines_moved && upgrade.from.formats.end() < upgrade.to.formats.end() {
+            let restored = self.objects().clusters.values().filter(|it| it.requests.restore.is_some());
+            restored.for_each(|cluster| upgrade.clusters.insert(cluster.id));
+        }
+    }
+
+    /// Due when a restore begins.
+    pub(super) fn move_restores(&mut self) {
+        let Some(mut upgrade) = self.objects().upgrade().cloned() else { return };
+        self.add_restores(&mut upgrade);
+        self.set_record(Subject::Upgrade(upgrade.into()));
     }
 
     fn narrow(&self, upgrade: &mut Upgrade) -> String {
