@@ -38,5 +38,7 @@ with Lab() as lab:
         lab.ebb("apply", "-f", "-", stdin=lab.spec(**SPEC, maxP99="50ms"))
 
     lab.children.append(subprocess.Popen([OLD, "--home", absent, "up"], env=lab.env))
-    lab.expect(lab.until(lambda: not behind(), 60, 1), "its controller and endpoint run the new program within a minute")
+    lab.expect(
+        lab.until(lambda: not behind(), 60, 1), "its controller and endpoint run the new program within a minute"
+    )
     lab.figure = f"behind: {behind() or 'nothing'}"

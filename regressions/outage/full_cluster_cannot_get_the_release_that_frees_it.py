@@ -2,8 +2,8 @@
 """From 0.6.0, "upgrade while it serves" (docs/upgrades.md), and with 0.6.1 "a member that starts with no free byte frees what it can".
 
 0.6.0 pops from lists until its disks have no free byte, and deletions fail. The operator runs `ebb upgrade --to` for the fix. The gate
-starts no cluster that refuses writes, so the rollout halts, and again after `ebb resume`. It advises deleting keys, which 0.6.0 can't.
-The home now has a record of an upgrade, so `ebb down` and `ebb up --convert` with 0.6.1 start the members with 0.6.0 too.
+must start the cluster although it refuses writes, since 0.6.0 can't delete its keys. Once the home has a record of an upgrade,
+`ebb down` and `ebb up --convert` change no member's release.
 
 With --control no live upgrade is tried, and that restart cures the cluster. WAY=delete shows a way out that no page names: stop the
 cluster with `ebb delete cluster`, leave it out with `ebb cancel db`, finalize, and apply it again. Needs root, for the mounts.
@@ -101,7 +101,12 @@ with Lab() as lab:
                 break
     harness.EBB = new
     if os.environ.get("WAY") == "delete":
-        for command in ["delete", "cluster", "db"], ["cancel", "db"], ["resume", "rollout-1"], ["upgrade", "--finalize"]:
+        for command in (
+            ["delete", "cluster", "db"],
+            ["cancel", "db"],
+            ["resume", "rollout-1"],
+            ["upgrade", "--finalize"],
+        ):
             lab.say(lab.ebb(*command, check=False))
             lab.say(lab.ebb("wait", "--all", "--timeout", "30s", check=False))
         lab.ebb("apply", "-f", "-", stdin=lab.spec(members=3, coordinators=3, shards=32))
