@@ -59,6 +59,14 @@ The last build grew by 474 MiB with values of 3 KB, and by 432 with values of 7.
 **A wrong guess** was that the purge delay held the rest, as at members. With none, the gateway still stood at 540 MiB while it was charged under 400. Values of 100 KB from many clients share the allocator's pages of 4 MiB, and a freed one
 serves only its own thread. So the process grew to the sum of its loops' peaks. While a gateway holds over 128 MiB, a freed block of 8 KiB or more now gives its pages back at once. That costs a system call for each, and page faults later.
 
+**Speed.** The gateway's processor time for a `SET`, in three alternating runs of debug builds at a load of about 180:
+
+| Value | Before, µs | After, µs |
+| --- | --- | --- |
+| 256 B | 79, 69, 67 | 74, 66, 66 |
+| 4 KiB | 88, 86, 84 | 71, 91, 73 |
+| 1 MB | 2,075, 2,069, 1,466 | 1,570, 1,300, 1,390 |
+
 **An `MGET` across slots** now reserves room for the copy that joins its parts, or gets `UNCERTAIN`. `joined_replies_pass_the_gateways_bound` grew by 569 MiB before and 347 after, with 35 and 42 whole replies of 96.
 
 **A write's reply that had grown since its preview** was always read, as it may be the only copy. Skipping it and asking again would lose the value if the room never came. So the member doesn't run such a write. Eight bits of the preview's

@@ -189,3 +189,20 @@ The last two of each row were alternated. The state now ends by itself, mostly i
 
 **`overloaded_gateway_times_requests_out` still fails,** since it allows no timeout at all. Its first 16,000 connections cost 0.6 s of both processors at a release build's 78 µs each, before any request is served, and these runs had about half that speed.
 It wasn't tried on an idle machine.
+
+## A fourth attempt: more logins in a turn
+
+With the lobby, the requests that still time out are mostly those whose connections wait in it. More accepts had failed only without a lobby, so we let a turn take up more of its connections. These are single runs of a debug build, in this order, on two processors at a load of 150 to 250.
+
+| Taken up in a turn | Peak a second | In time, of the peak | Late, of those due |
+| --- | --- | --- | --- |
+| 32, as built | 18,400 | 103% | 3% |
+| 512 | 25,600 | 91% | 1% |
+| 128 | 25,100 | 71% | 1% |
+| 32 | 19,100 | 70% | 3% |
+| 512 | 12,700 | 7% | 26% |
+
+The runs with 1% also had the most processor time, and the one with the least collapsed as before. None reached zero, so the number stays at 32.
+
+Zero may be out of reach on two processors. The pool opens 18,000 connections in a quarter of a second, and their logins take 1.4 s of processor time within a timeout of 1 s, beside the members' work. Closing a connection is cheaper than its login, but a pool
+then opens one for every request, and a crowd that returns after a failover would get errors where it now waits.
