@@ -36,4 +36,4 @@ neighbour closed, and that one keeps wrong values. That trades a hang, which `so
 
 **Meanwhile,** set `socketTimeout`. With the manual's 40 s, the call succeeded after 40.3 s.
 
-**Test.** `idle_clients`, and `a_gateway_that_has_just_started_shows_its_standby_only_to_addresses_that_may_have_been_there`.
+**Test.** `idle_clients`, and `a_gateway_that_has_just_started_shows_its_standby_only_to_addresses_that_may_have_been_there`. `seal_after_a_move_leaves_ioredis_connected` is expected to fail.
