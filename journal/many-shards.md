@@ -46,3 +46,21 @@ a member with over 1,000 replicas measures them less often (each 2 s with 8,000)
 
 A count of allocations by size found, in an empty member, 17 MiB of shards, 10 of replicas, 9 of followers' progress, half of it unused, and 15 in large buffers. Giving back spare room took three members' peaks
 from 352, 339 and 319 MiB to 342, 312 and 305. The first is the coordinators' leader, which is still over 320.
+
+## A third attempt
+
+The shrink with 16,384 shards had become far worse, and no test showed it, since its script was expected to fail anyway. These are single runs on 32 cores at a load of 130 to 185, where each host got a fraction of a core.
+So the shares say more than the seconds.
+
+| Where | Share | Now | Moved |
+| --- | --- | --- | --- |
+| Settling sorted all shards into classes again after each move that crosses zones | Nearly all of the leader's time | The classes are kept up to date, and the plan takes 0.2 s | Nothing in 100 s before, and 34% in 80 s after |
+| Moving a late copy searched a receiver's copies once for each of them | 77% of the coordinators' | They are indexed by kind, once a round | |
+| Each new table saved the passes of all tables | 36% of a member's loop | A save waits for a pass for each 64 replicas, or the next survey. It takes 2% | 75% in 80 s, with the row above |
+
+The first two give the same plans as before. With the index a round was quick enough to follow the noise in the receivers' speeds, and gave up to 9,952 shards new homes. So it now makes 256 moves at most. Observations were then 28% of the
+coordinators' time, so the operator asks a third as often for the shards past 2,048. Those two changes weren't timed: the one run had a load of 240, and the script ran out of time.
+
+`a_plan_takes_no_more_work_for_each_shard_if_there_are_thousands` counts how often a plan weighs each shard. The other two loops have no test but the script.
+
+A third of a member's loop still goes to heartbeats and orders. Sweeping old replies, finding new commits, measuring sizes and looking for unread tables each go through all replicas, at 4 to 8% each.

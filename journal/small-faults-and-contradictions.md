@@ -11,7 +11,7 @@ Models that read the journal and the manual at 200e88c9 listed these. Most had o
 | A5.7 | An accepted slow config is held again | It doesn't happen with a lost store. It did with an old one, and is [fixed](bugs/old-store-holds-an-accepted-config.md). |
 | M4.12 | A destroyed cluster that is put back doesn't start | Open, if a host with only its successor rejoins first. `a_restored_cluster_runs_though_...`. [The marks of a host that was away](bugs/mark-of-a-later-epoch.md) are true evidence of lost writes, so that wait is right. |
 | M5.6 | A mended member is replaced | [Fixed](bugs/member-mended-in-a-pause-is-replaced.md). |
-| M5.7 | A change is accepted for room that isn't there | Open. A file system doesn't show the pool under it. `thin_volumes_count_as_separate_disks`. ZFS quotas and two users' installations were not run. |
+| M5.7 | A change is accepted for room that isn't there | Open. A file system [doesn't show the pool under it](bugs/thin-volumes-count-as-separate-disks.md). `thin_volumes_count_as_separate_disks`. ZFS quotas and two users' installations were not run. |
 | M5.8 | An old store drops the retirement of an empty host that was away | It doesn't happen. `a_store_from_before_a_lost_one_takes_the_later_request_about_an_empty_host` now has that order. |
 | M5.9 | A replica counts as no copy while it applies a spilled log | Open, and errs on the safe side. `a_replica_with_a_spilled_log_counts_as_a_copy_from_the_start` |
 | M5.10 | JSON tools round epochs | They now get [an exact field](bugs/json-tools-round-epochs.md). |

@@ -25,4 +25,6 @@ limit. These were tried, in single runs at a load of 130 to 190:
 
 Even all three leave no margin, and two of them would slow every member. None was kept, and the script is marked as expected to fail. The leader's own state, 30 to 55 MiB more than the others', is what must shrink.
 
+A later run had the leader at 145 MiB before any write, and the others at 111. When the lead moved, so did that difference. It reached 243 MiB at most, but at a load of 240 its writes were too slow to fill the window, so that shows nothing about the bound.
+
 **Tests.** `a_member_with_many_replicas_keeps_less_unflushed` in `crates/storage/tests/storage/space.rs`, and `regressions/outage/many_shards_pass_memory_bound.py`.

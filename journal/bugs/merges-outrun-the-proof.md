@@ -15,4 +15,15 @@ They should do so sooner and evenly, by the room that is left, and not at a fixe
 but 117 MiB unflushed, where syncs stop at 120. So the flushes' own reading fell behind, on a cap that it shares with the copies' and the proof's. Only half a minute later did writes pay for 60% of garbage, with at most 161 ms a sync.
 A flush that skipped its reading would end the first, and bring back the loss that the reading prevents. So we left it.
 
+**Another attempt,** at a load of 150 to 190, with one run each. Since the extra moves are read too, we tried making none during a removal (`experiments/drain/no-levelling-in-a-removal.patch`).
+
+| | Ends within 100 s | MiB read | `OOM` replies to the checker | Longest stall, s | MiB free in the end |
+|---|---|---|---|---|---|
+| As it is | No | 6,102 | 508 | 8.6 | 295 |
+| No levelling | No | 5,814 | 0 | 8.7 | 843 |
+
+It wasn't kept, since a removal can be held up for days, and a full member must still shed data then. But that run showed why the removal never ends. Its copies were done after 17 s. A survivor, slow from the reading, was then
+sidelined and recalled twice. Each time its shards weren't whole, so the exclusion was [renewed](../readings-after-a-wait.md), three times in all, and 1.2 GiB had to be read again. The renewal is what keeps the proof sound. So the thing to try
+is not to sideline a member while it reads back for drained leavers. That wasn't built.
+
 **Test.** That script, which is marked as expected to fail, though it mostly passes.

@@ -27,4 +27,5 @@ upgrade such a repair may wait for its restart.
 
 **What is left.** A replica that is down can't be asked, so its repair may still copy the odd one.
 
-**Tests.** `a_sidelined_replica_breaks_the_tie_before_a_copy_takes_its_place` in the director's model, and `outage/shrink_doubles_an_odd_replica.py`.
+**Tests.** `a_sidelined_replica_breaks_the_tie_before_a_copy_takes_its_place` in the director's model fails without the fix. `outage/shrink_doubles_an_odd_replica.py` ran out of time at a load of 120 to 200,
+with and without it. Given more time it passed with both, and nobody was sidelined, so real processes have not shown the fix yet.

@@ -34,6 +34,9 @@ On 189803a, with four busy cores, the script still fails in the same way: 80% af
 **A third attempt.** The niceness has since become -5. At a load of 130 to 170, a release build had moved 96 and 92% of the bytes after the minute, and was still moving. In a profile of 25 s from a run's start, the coordinators took 12% of the members' time,
 and no function over 4%. We tried 256 small copies at a receiver instead of 32, to save round trips. Side by side, debug builds reached 84% with it and 81% without, so it wasn't kept.
 
+**A fourth attempt** found three loops that had become quadratic since the third, and [removed them](../many-shards.md#a-third-attempt). Before, the shrink had not moved a byte after 100 s. With them gone, a debug build at a load of 177 had moved
+75% after 80 s, and marked no member down once the drain ran. The first plan still cost the leader its office. No run was made on a machine with cores to spare.
+
 **What to try next.** Take the first plan off the thread that sends Raft's heartbeats, or do it in parts, so that a slow leader stays in office. Then lower the coordinator's priority, and run 1,000 members with it.
 `shards: auto` gives a member about a hundred replicas, so one verdict there changes far fewer epochs.
 

@@ -3,6 +3,7 @@
 
 --control changes no row.
 """
+# Expected to fail on a busy machine, where it runs out of time.
 
 from heavy import *
 from machines import CONTROL_IP, Machines, run
