@@ -14,6 +14,10 @@ And a small request's wait counts only from when the last large one before it wa
 
 Answering the younger writes as unavailable would have spaced their resends. It was rejected by reasoning: they would leave the gateway's window, which would then let in all the others.
 
+**What is left.** In 13 further seeds, at a load average of 150 to 250 on 32 cores, members stayed under 254 MiB, gateways grew by at most 361, and deletions worked within 0.6 s of the load's end.
+But with many clients a read still waited for up to 13 s, mostly while a member waited for a processor. In one seed with 128 clients, three writers' connections timed out after 60 s,
+which wasn't traced. In another, a full disk that a shrink was filling had only 2 MiB left.
+
 **Cost.** A member may hold 18 MiB more, and large writes that find no room may cross the network several times.
 
 **Tests.** `large_writes_that_wait_for_room_leave_their_link_open_and_the_oldest_keep_their_places`, `a_read_is_not_given_back_for_having_lain_behind_a_large_write`, and the generator.
