@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: each process learns of the finalize in its own time.
 """Collections are refused "until you finalize" (docs/upgrades.md). So once `ebb upgrade --finalize` has returned, no gateway may ask for it.
 
 With --control the home begins on this release. Needs $EBB_PREVIOUS.

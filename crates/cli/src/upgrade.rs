@@ -68,7 +68,7 @@ pub async fn run(client: &Client, options: Options, format: Format) -> Result<()
     }
     let outcome = client.command(Command::Upgrade(command), dry_run).await?;
     if finalize && !dry_run && outcome.unsaved.is_none() {
-        await_upgrade(client, |upgrade| upgrade.stage.is_at_rest()).await?;
+        await_upgrade(client, |upgrade| upgrade.stage.is_at_rest() && upgrade.waiting_on.is_none()).await?;
     }
     crate::outcome::show(outcome, format)
 }

@@ -138,6 +138,9 @@ impl Follower {
         })
         .await?;
 
+        // The report that follows ends the wait of `ebb upgrade --finalize`, so it can't be left to the next poll.
+        ebb_protocol::format::commit(upgrade.format);
+
         let is_on_trial = wanted != *upgrade.settled();
         if wanted != *own() {
             info!("changing from ebb {} to {wanted}", own());

@@ -121,8 +121,10 @@ impl Transaction<'_> {
             },
         };
         self.notice(None, "Upgrade", news);
+        // Gateways refuse the new format's commands until they have this record.
+        let unaware = (upgrade.stage == UpgradeStage::Finalized).then(|| self.laggard(&upgrade, false));
         self.put_upgrade(upgrade);
-        None
+        unaware.flatten()
     }
 
     fn widen(&self, upgrade: &mut Upgrade) -> String {
