@@ -72,6 +72,10 @@ impl Surroundings for Sparing<'_> {
         self.planner.copies.receivers().contains(&member)
     }
 
+    fn is_busy_with_copies(&self, member: MemberId) -> bool {
+        self.planner.copies.makes_headway(member)
+    }
+
     fn leavers_wait_for(&self, member: MemberId) -> bool {
         let view = self.planner.view;
         // One that is retired needs another proof if the first is too old by the time its pod has stopped.

@@ -89,6 +89,10 @@ impl Copies {
         self.queue.running.values().flatten().map(|copy| copy.to).collect()
     }
 
+    pub fn makes_headway(&self, receiver: MemberId) -> bool {
+        self.speeds.makes_headway(receiver)
+    }
+
     pub fn pace_percent(&self) -> Option<u8> {
         let paces = Vec::from_iter(self.receivers().into_iter().filter_map(|it| self.traffic.pace_of(it)));
         (!paces.is_empty()).then(|| (100.0 * paces.iter().sum::<f64>() / paces.len() as f64) as u8)

@@ -8,6 +8,7 @@ use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{MemberId, ShardId, Time};
 
 use super::intake::Intake;
+use crate::starvation::median;
 
 /// A rate is an average over about this long, and is believed after half of it.
 const MEMORY: Duration = Duration::from_secs(4);
@@ -24,6 +25,9 @@ const ROUNDS_TO_BELIEVE: usize = 6;
 pub(super) const USUAL_ROOM: f64 = 6.0;
 /// It takes a source that is this many times as quick to put the same rows on two replicas in a planned move.
 pub(super) const FAR_QUICKER: f64 = 3.0;
+
+/// A receiver makes headway at this part of the median one's best speed. It is twice the throttle's lowest cap.
+const HEADWAY: f64 = 1.0 / 8.0;
 
 #[derive(Clone, Copy, Default)]
 struct Meter {
@@ -171,6 +175,14 @@ impl Speeds {
 
     pub fn of_receiver(&self, member: MemberId) -> Option<f64> {
         self.receivers.get(&member)?.rate()
+    }
+
+    /// Whether copies are crossing to the member, and not far more slowly than to the others. A lone receiver can't show that.
+    pub fn makes_headway(&self, member: MemberId) -> bool {
+        let others = self.receivers.iter().filter(|(other, it)| **other != member && it.best > 0.0);
+        let usual = median(others.map(|(_, it)| it.best).collect());
+        self.streams.keys().any(|(_, to)| *to == member)
+            && self.of_receiver(member).zip(usual).is_some_and(|(own, usual)| own >= usual * HEADWAY)
     }
 
     /// What the member could take now, if it had copies enough.

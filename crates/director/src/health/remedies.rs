@@ -46,6 +46,8 @@ pub(crate) trait Surroundings {
     /// Whether nothing moves, moves are allowed, and no leaver is yet to retire.
     fn is_at_rest(&self) -> bool;
     fn is_receiving(&self, member: MemberId) -> bool;
+    /// Whether the member takes in copies at a rate that may itself be what slows it.
+    fn is_busy_with_copies(&self, member: MemberId) -> bool;
     /// Whether the leavers' shards lack only sidelined members that have caught up, this one among them.
     fn leavers_wait_for(&self, member: MemberId) -> bool;
 }
@@ -255,6 +257,12 @@ impl Health {
             }
             // They must not wait for copies to a member that may still be slow.
             Phase::OnTrial if around.has_pressing_moves() => enter(Phase::Emptied { until: now }),
+            // Emptying a member for its copies would move those again, and all that it held before.
+            Phase::Sidelined { .. }
+                if is_slow && case.slow_since < now && around.is_busy_with_copies(member) =>
+            {
+                Some(Change { member, case: Some(Case { slow_since: now, ..case }) })
+            }
             Phase::Sidelined { .. } | Phase::OnTrial
                 if is_slow && now >= case.slow_since + around.grace(member) =>
             {

@@ -1,10 +1,12 @@
 //! A machine falls behind with its clients' writes in mid-drain, though not so far that it is sidelined.
 
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ebb_director::Settings;
 use ebb_protocol::MemberId;
-use ebb_protocol::admin::Policy;
+use ebb_protocol::admin::{Policy, Standing};
 
 use crate::support::{Cluster, MIB, Timing, millis, seconds};
 
@@ -83,6 +85,43 @@ fn a_shorter_wait_is_enough_for_as_long_as_others_lead_the_members_shards() {
         cluster.run_for(seconds(if waits_for_a_core > 0 { 4 } else { 2 }));
     }
     assert!(cluster.epochs().all(|it| it.primary != receiver) && caps(&cluster).contains_key(&receiver));
+}
+
+/// Runs until the leavers are drained. Returns how long that took, and whether the member was emptied.
+fn finish(cluster: &mut Cluster, member: MemberId) -> (Duration, bool) {
+    let leavers = cluster.observe().members.into_iter().filter(|it| it.standing != Standing::Active);
+    let (leavers, was_emptied) = (BTreeSet::from_iter(leavers.map(|it| it.spec.id)), Cell::new(false));
+    let took = cluster.run_until(|cluster| {
+        was_emptied
+            .update(|was| was || cluster.process(member).told.sidelined.is_some_and(|it| it.is_emptied));
+        cluster.bytes_on(&leavers) == 0 && cluster.is_whole()
+    });
+    (took, was_emptied.get())
+}
+
+#[test]
+fn a_receiver_whose_disk_slows_to_a_third_is_not_emptied_for_the_copies_that_fill_it() {
+    let (mut sound, [receiver, _]) = in_mid_drain(false);
+    let (usual, _) = finish(&mut sound, receiver);
+    // Nothing is throttled on one machine.
+    for (on_one_machine, slows_after) in [(false, seconds(0)), (false, seconds(8)), (true, seconds(0))] {
+        let (mut cluster, [receiver, _]) = in_mid_drain(on_one_machine);
+        cluster.run_for(slows_after);
+        cluster.member(receiver).slow_disk = Some(cluster.bandwidth / 3);
+        cluster.timing.as_mut().unwrap().full_disk = millis(500);
+        let (took, was_emptied) = finish(&mut cluster, receiver);
+        assert!(!was_emptied && slows_after + took < usual.mul_f64(1.25), "{took:?} against {usual:?}");
+        assert!(cluster.totals.copied_bytes < sound.totals.copied_bytes * 102 / 100);
+    }
+}
+
+#[test]
+fn a_sidelined_receiver_keeps_its_cap_and_is_emptied_if_that_does_not_help() {
+    let (mut cluster, [receiver, _]) = in_mid_drain(false);
+    cluster.timing.as_mut().unwrap().disks.insert(receiver, millis(500));
+    cluster.run_for(seconds(5));
+    assert!(cluster.process(receiver).told.sidelined.is_some() && caps(&cluster).contains_key(&receiver));
+    assert!(finish(&mut cluster, receiver).1);
 }
 
 #[test]

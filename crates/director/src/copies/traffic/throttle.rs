@@ -124,14 +124,15 @@ fn machines_with_gateways_behind(view: View) -> BTreeSet<IpAddr> {
     members.filter_map(|(member, _)| Copies::machine_of(view, *member)).collect()
 }
 
-/// The members that send a repair, receive one, or are about to.
+/// The members that send a repair, receive one, or are about to. One that only takes the log that it missed, as a
+/// sidelined member does all the time, needs no copy.
 fn in_a_repair(view: View) -> BTreeSet<MemberId> {
     let shards = view.unfinished.iter().map(|shard| view.situation(*shard));
     let repairs = shards.filter(|situation| Purpose::of(situation.record) == Purpose::Repair);
     let ends = |it: Situation| {
-        Vec::from_iter(
-            it.record.copies.iter().flat_map(|order| [order.to, order.from]).chain(it.copy_targets()),
-        )
+        let orders = it.record.copies.iter().filter(|order| !it.is_returning(order.to));
+        let targets = it.copy_targets().into_iter().filter(|to| !it.is_returning(*to));
+        Vec::from_iter(orders.flat_map(|order| [order.to, order.from]).chain(targets))
     };
     repairs.flat_map(ends).collect()
 }

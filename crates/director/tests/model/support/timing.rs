@@ -30,6 +30,8 @@ pub struct Timing {
     pub queueing_behind_copies: Duration,
     /// Added to a member's syncs while it receives a copy.
     pub receiving: Duration,
+    /// Added to the syncs of a member with a `slow_disk`, while it receives copies and no lower cap holds them back.
+    pub full_disk: Duration,
     /// The chance that each of the member's links stalls for 200 ms during a heartbeat.
     pub stalls: BTreeMap<MemberId, f64>,
     /// It takes 20 MiB a second, and the others next to nothing.
@@ -69,10 +71,16 @@ pub(super) fn waits(world: &mut World<Plain>, me: MemberId) -> Waits {
     };
     let receivers = BTreeSet::from_iter(world.streams().iter().map(|stream| stream.to));
     let receives = |member| receivers.contains(&member);
+    let fills_its_disk = |member: &&MemberId| {
+        let is_uncapped = |disk| world.process(**member).told.pace.is_none_or(|cap| cap >= disk);
+        world.members[member].slow_disk.is_some_and(is_uncapped)
+    };
+    let filled = BTreeSet::from_iter(receivers.iter().filter(fills_its_disk).copied());
     let sync = |member| {
         millis(1)
             + timing.disks.get(&member).copied().unwrap_or_default()
             + timing.receiving * receives(member).into()
+            + timing.full_disk * filled.contains(&member).into()
             + timing.throttles.get(&member).copied().unwrap_or_default()
             + timing.flooded.get(&member).copied().unwrap_or_default()
     };
