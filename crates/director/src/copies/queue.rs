@@ -217,6 +217,14 @@ impl Situation<'_> {
         targets.into_iter().map(rank).collect()
     }
 
+    /// Whether a copy to the member gives the shard a zone that it lacks.
+    pub(super) fn is_repaired_by(&self, member: MemberId) -> bool {
+        let zone = |member: MemberId| self.roster.get(member).map(|member| member.zone);
+        self.live_copies() < COPIES
+            && !self.is_returning(member)
+            && self.sources().all(|source| zone(source) != zone(member))
+    }
+
     pub fn is_running(&self, copy: &CopyOrder) -> bool {
         self.roster.is_up(copy.to) && !self.known.filled.contains(&copy.to)
     }

@@ -43,7 +43,7 @@ pub(super) struct Usage {
     sources: BTreeMap<MemberId, Flow>,
     /// Copies from the first to the second.
     pub pairs: BTreeMap<(MemberId, MemberId), usize>,
-    /// The smallest request for which each could be sending a shard that is on its way.
+    /// The smallest request for which each could be sending a shard that is on its way. A capped repair counts as 0.
     pub requests: BTreeMap<MemberId, usize>,
     /// The copies that come from members that stay: into each receiver, and in all.
     pub from_stayers: (BTreeMap<MemberId, usize>, usize),
@@ -52,6 +52,8 @@ pub(super) struct Usage {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Flow {
     pub copies: usize,
+    /// Those of them that are repairs.
+    repairs: usize,
     /// Copies that have crossed and are being read back. They take room and a thread, but no stream.
     crossed: usize,
     streams: f64,
@@ -106,7 +108,8 @@ impl Copies {
             targets.retain(|&(to, queue)| {
                 // A copy that has begun is costly to pass on, so the last ones begin no sooner than they must.
                 let is_too_soon = !usage.inflow(to).has_room(USUAL_STREAMS.max(queue.len().div_ceil(2)));
-                if is_too_soon || !self.has_slot(view, &usage, &slots, to) {
+                let has_slot = |is_repair| self.has_slot(view, &usage, &slots, to, is_repair);
+                if is_too_soon || !has_slot(queue.first().is_some_and(|next| next.copies < COPIES)) {
                     return false;
                 }
                 let taken = (usage.inflow(to).bytes, Self::host_bytes(view, &usage, to));
@@ -121,8 +124,9 @@ impl Copies {
                     short_of_space.extend((!fits).then_some(to));
                     fits
                 };
-                let Some((shard, from)) = self.choose(view, &usage, to, queue.iter().filter(may_start))
-                else {
+                let may_move = has_slot(false);
+                let queue = queue.iter().take_while(|next| may_move || next.copies < COPIES);
+                let Some((shard, from)) = self.choose(view, &usage, to, queue.filter(may_start)) else {
                     return false;
                 };
                 Self::count(view, &mut usage, shard, CopyOrder { to, from });
@@ -175,7 +179,9 @@ impl Copies {
                 }
             }
             if self.transfers.is_getting_on(shard, order) {
-                let request = self.requests.of(situation);
+                // Under a cap, whatever else a member sends is taken from its repairs.
+                let comes_first = self.speeds.cap.is_some() && situation.is_repaired_by(order.to);
+                let request = if comes_first { 0 } else { self.requests.of(situation) };
                 for sender in situation.senders() {
                     usage.requests.entry(sender).and_modify(|it| *it = request.min(*it)).or_insert(request);
                 }
@@ -188,10 +194,12 @@ impl Copies {
         let bytes = view.known(shard).bytes;
         // A copy that a pause holds keeps its room on the disk, but leaves its stream to repairs.
         let copies = usize::from(!view.situation(shard).is_paused());
+        let repairs = usize::from(view.situation(shard).is_repaired_by(to));
         let streams = copies as f64 * (bytes as f64 / FULL_COPY_BYTES).clamp(LIGHTEST_COPY, 1.0);
         for flow in [usage.receivers.entry(to).or_default(), usage.sources.entry(from).or_default()] {
             *flow = Flow {
                 copies: flow.copies + copies,
+                repairs: flow.repairs + repairs,
                 streams: flow.streams + streams,
                 bytes: flow.bytes + bytes,
                 ..*flow
@@ -248,20 +256,28 @@ impl Copies {
         usage: &Usage,
         slots: &BTreeMap<Option<IpAddr>, f64>,
         to: MemberId,
+        is_repair: bool,
     ) -> bool {
         let (own, machine) = (usage.inflow(to), Self::machine_of(view, to));
         let in_use = usage.machines.get(&machine).copied().unwrap_or(0.0);
         let machine_has_slot = in_use < slots.get(&machine).copied().unwrap_or(0.0).max(1.0);
         let has_slot = match view.map.policy.drain_rate {
             None => machine_has_slot,
+            // Moves would take their part of the cap from the repairs.
+            Some(_) if own.repairs > 0 && !is_repair => false,
             Some(cap) => {
                 let falls_short = self.speeds.of_receiver(to).is_some_and(|rate| rate < 0.8 * cap as f64);
+                // Dozens of small copies would each crawl for long, and so would a repair that came after them.
+                let are_too_many =
+                    own.copies >= USUAL_STREAMS && own.streams < own.copies as f64 && own.bytes >= cap;
                 let is_brief = own.bytes < cap / 10;
                 let next = self.queue.by_target.get(&to).and_then(|queue| queue.first());
-                // A small request doesn't wait for a large one's copies to end.
+                // A repair doesn't wait for moves to end, nor a small request for a large one's copies.
+                let ahead = if is_repair { own.repairs } else { own.copies };
                 let requests =
                     1 + usize::from(next.is_some_and(|it| Some(it.request) == self.requests.small()));
-                own.copies < requests * STREAMS_FOR_EACH || ((falls_short || is_brief) && machine_has_slot)
+                ahead < requests * STREAMS_FOR_EACH
+                    || (falls_short && !are_too_many || is_brief) && machine_has_slot
             }
         };
         let filled = || {

@@ -153,3 +153,24 @@ fn disturb(cluster: &mut Cluster) {
         }
     }
 }
+
+#[test]
+fn a_repair_takes_little_longer_in_a_shrink_under_a_cap() {
+    for (shards, victim) in [(64, 0), (64, 3), (256, 0), (256, 3)] {
+        let [alone, in_a_shrink] = [false, true].map(|shrinks| {
+            let mut cluster = Cluster::new(&[3; 5], shards, 120 * MIB / shards as u64);
+            cluster.set_policy(Policy { drain_rate: Some(192 << 10), ..Policy::default() });
+            let leavers = cluster.pick(&[2, 1, 1, 1, 1]);
+            if shrinks {
+                cluster.exclude(&leavers);
+            }
+            cluster.run_for(seconds(4));
+            let dead = cluster.ids().into_iter().filter(|it| !leavers.contains(it)).nth(victim).unwrap();
+            cluster.kill(dead);
+            cluster.run_until(|it| {
+                it.epochs().all(|epoch| epoch.replica(dead).is_none() && epoch.full_copies() >= 3)
+            })
+        });
+        assert!(in_a_shrink < alone.mul_f64(1.4), "{in_a_shrink:?} against {alone:?}, with {shards} shards");
+    }
+}
