@@ -101,6 +101,17 @@ So a member now pings a third party as soon as all its late partners are overdue
 With the only member of a third zone 2 s away, a writer's longest gap in a shrink was 8 to 24 s, and 3 runs of 9 failed. Each shard changed epoch twice: to take the lead from its leaver, often giving it to the slow member, and
 then to take in the copy. Behind a slow link the first is now left out. The gaps were then 5.6 to 17.0 s in 14 runs.
 
+A primary reports one stalled follower at a time, so with two slow ones the first is left out before the second is known, and that change of epoch crosses the second's link.
+[A patch](../experiments/health/two-late-followers.patch) counts on no replica that the same primary is waiting for. The longest stall was then 4.4 to 8.8 s in eight runs, against 6.9 to 12.6 in seven without it, at a load of about 180.
+Five of the eight still missed the script's 5 s, and weren't traced. It would also keep a shard's two late followers for up to 5 s under any other fault, which wasn't tested. So it isn't in the product.
+
+## Still open
+
+- **A blocked port is named 11 to 14 s after the block,** in one traced run of `member_port_blocked_keeps_its_shards`. By the code, a gateway first gives up its link, and then dials directly and through others. The leader then waits 4 s more.
+  The script needs the warning within about 5 s, so dropping those 4 s wouldn't do, and they keep a quick restart from raising it. The gateway would have to report a silent link before it dials. That wasn't built.
+- **A zone that turns slow while every pod restarts** passes for a distant one. Nothing that survives the restart has its earlier round trip, and format 3 has no field for it in the map or in a registration.
+  Lowering what counts as distance would empty zones that a person chose.
+
 ## Costs
 
 A sound cluster sends nothing new, and a write pays one comparison at its primary and one at its gateway. The leader makes one more pass over the timed links, eight times a second, which was not timed.

@@ -21,12 +21,11 @@ hold reads up that long behind a cut link.
 
 **Cost.** In 3 zones, for up to 20 s after a member's link was slow, a cut at that member is waited out for up to 5 s instead of 1 s.
 
-**What is left.** A link that turns slow at a stroke can cost some shards their writes for a few seconds, until its first answers are timed. Longer round trips
-[were dealt with later](../grey-failures.md), and do stretch the proof's time.
+**A link that turns slow at a stroke** still cost some shards their writes for a few seconds, until its first answers were timed. Longer round trips [were dealt with later](../grey-failures.md), and do stretch the proof's time.
 
-`a_zones_only_member_keeps_its_place_until_a_link_that_has_just_slowed_can_be_timed` shows the first of these in the director's model, and is expected to fail.
-We tried leaving a member that nobody can replace out only after a stall of 3 s, while the leader hears it. That test then passed, but `a_zones_only_member_that_stalled_once_is_left_out_and_taken_back_once` failed.
-Until the first answer comes, a slow link and a cut one look alike. So reads behind a cut would wait 3 s instead of 1, which is longer than some clients are kept waiting. It wasn't kept.
+We first tried leaving a member that nobody can replace out only after a stall of 3 s, while the leader hears it. That wasn't kept, since reads behind any cut link would have waited 3 s instead of 1.
+The 3 s now apply only if none of the member's links is quick any more, or several partners wait for it. One cut link leaves the others quick, and is given up on as soon as before. So the cost falls on a zone's only member
+that is cut off from several others while the leader hears it. `a_zones_only_member_keeps_its_place_until_a_link_that_has_just_slowed_can_be_timed` failed without this.
 
 `slow_links_stall_writes_for_seconds` shows what is left of the longer round trips, and is expected to fail: two members behind links of 900 ms stalled a write for 10.1 s.
 

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail
 """A member whose links take several times as long as others' is sidelined (docs/health.md, Slow members).
 
 Two of five members, in five zones, lose 3% of their packets. The others can do without both. With --control only one does.

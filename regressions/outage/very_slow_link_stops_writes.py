@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open. It shows in about one run of twenty.
 """Zone c has one member, and its packets are held for 700 ms, so that a round trip takes about 2 s. Every member is up.
 No write may wait for 20 s, and a shrink from 5 members to 3 must end.
 

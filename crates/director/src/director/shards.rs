@@ -15,6 +15,9 @@ use crate::health::Stall;
 use crate::knowledge::{Attempt, FINDING_LASTS, Fault, Harm};
 use crate::publisher::mentioned;
 
+/// The time in which a link with a round trip of 2 s is first timed and reported.
+const TIME_TO_MEASURE: Duration = Duration::from_secs(3);
+
 impl Director {
     /// Drops what was known about epochs that the record has moved on from.
     pub(super) fn absorb_record(&mut self, map: &ClusterMap, shard: ShardId) {
@@ -328,6 +331,18 @@ impl Director {
         if is_needed
             && (lasted < HUNG_DISK || is_only_slow)
             && self.facts.roster.is(culprit, |it| it.is_heard(now))
+        {
+            return;
+        }
+        // A link that has just slowed is silent until its first round trip ends. One cut link leaves the others quick.
+        let may_have_slowed = health.is_quick_no_more(now, culprit) || late_partners(culprit).count() > 1;
+        let is_irreplaceable =
+            !situation.has_a_zone_to_spare() && situation.heirs_of(culprit).next().is_none();
+        if accused != primary
+            && is_well(accused)
+            && lasted < TIME_TO_MEASURE
+            && may_have_slowed
+            && is_irreplaceable
         {
             return;
         }

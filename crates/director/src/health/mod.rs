@@ -134,6 +134,11 @@ impl Health {
         self.evidence.has_just_been_quick(now, member)
     }
 
+    /// Whether the member's links were quick, and none of them is now.
+    pub fn is_quick_no_more(&self, now: Time, member: MemberId) -> bool {
+        self.evidence.was_ever_quick(member) && !self.has_just_been_quick(now, member)
+    }
+
     /// Whether the member's link to this zone was slow when it was last timed.
     pub fn is_slow_to(&self, member: MemberId, zone: usize) -> bool {
         !stands_out(STALL, self.evidence.last_trip_to(member, zone).max(self.delay(member)), WAIT_MARGIN)

@@ -62,11 +62,15 @@ pub(super) fn stands_out(own: Duration, usual: Duration, margin: Duration) -> bo
     own > usual * STANDS_OUT_BY + margin
 }
 
-/// Whether chance can't explain so much time in stalls. The square root of a count of rare events has a standard deviation of a
-/// half, whatever their rate.
-pub(super) fn is_significant(own: Duration, expected: Duration) -> bool {
-    let [own, expected] = [own, expected].map(|it| it.div_duration_f64(WAIT_STANDS_FOR).sqrt());
-    own - expected > DEVIATIONS_BEYOND_CHANCE / 2.0
+/// Whether chance can't explain that some links have spent so much longer in stalls than others. Each side is its time
+/// and its number of links. The square root of a count of rare events has a standard deviation of a half, whatever their
+/// rate. The fewer the other links, the less sure their rate is too.
+pub(super) fn is_significant((own, links): (Duration, u32), (others, other_links): (Duration, u32)) -> bool {
+    let [own, others] = [own, others].map(|it| it.div_duration_f64(WAIT_STANDS_FOR));
+    let ratio = if other_links > 0 { f64::from(links) / f64::from(other_links) } else { 0.0 };
+    // Links that have had no stall yet may just have been lucky.
+    let expected = (others + 0.25) * ratio;
+    own.sqrt() - expected.sqrt() > DEVIATIONS_BEYOND_CHANCE / 2.0 * (1.0 + ratio).sqrt()
 }
 
 /// The lower of the two middle values.

@@ -191,7 +191,6 @@ fn answers_that_are_often_late_on_a_slow_link_cost_no_shard_its_third_zone() {
 }
 
 #[test]
-#[ignore = "expected to fail"]
 fn a_zones_only_member_keeps_its_place_until_a_link_that_has_just_slowed_can_be_timed() {
     for zones in [[1, 1, 1], [2, 2, 1]] {
         let mut cluster = Cluster::new(&zones, 16, MIB);

@@ -65,6 +65,29 @@ fn stalls_on_one_link_or_another_are_pinned_on_the_members_that_they_share() {
 }
 
 #[test]
+fn two_lossy_members_of_five_are_sidelined() {
+    for (seed, chance) in (0..6).flat_map(|seed| [0.05, 0.2, 0.5].map(|chance| (seed, chance))) {
+        let mut cluster = Cluster::empty(seed, Default::default()).create(&[1; 5], 64, MIB);
+        let lossy = [SLOW, MemberId(5)];
+        cluster.timing = Some(Timing::default());
+        cluster.run_for(seconds(2));
+        timing(&mut cluster).stalls = lossy.map(|member| (member, chance)).into();
+        assert!(cluster.run_until(|it| lossy.iter().all(|member| !serves(it, *member))) <= seconds(20));
+        assert_eq!(named_as(&mut cluster, Hindrance::Sidelined), lossy.into());
+    }
+}
+
+#[test]
+fn no_two_of_five_are_blamed_for_stalls_all_over_the_network() {
+    for (seed, chance) in (1..=20).flat_map(|seed| [0.01, 0.03].map(|chance| (seed, chance))) {
+        let mut cluster = Cluster::empty(seed, Default::default()).create(&[1; 5], 64, MIB);
+        let stalls = cluster.ids().into_iter().map(|member| (member, chance)).collect();
+        cluster.timing = Some(Timing { stalls, ..Timing::default() });
+        watch(&mut cluster, seconds(20), |cluster| cluster.epoch_changes() == 0);
+    }
+}
+
+#[test]
 #[ignore = "expected to fail"]
 fn stalls_are_judged_rightly_for_any_seed() {
     for seed in 1..=40 {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ebb_protocol::waits::{SlowPart, Slowness};
-use ebb_protocol::{MemberId, Time};
+use ebb_protocol::{COPIES, MemberId, Time};
 
 use super::{Evidence, Record};
 use crate::health::thresholds::{
@@ -108,8 +108,9 @@ impl Evidence {
         slow_links: &SlowLinks,
         is_sidelined: impl Fn(MemberId) -> bool,
     ) -> BTreeMap<MemberId, Slowness> {
-        for end in slow_links.keys().flatten() {
-            self.members.entry(*end).or_default().link_trouble += elapsed;
+        for ends in slow_links.keys() {
+            *self.trouble_by_link.entry(*ends).or_default() += elapsed;
+            ends.iter().for_each(|end| self.members.entry(*end).or_default().link_trouble += elapsed);
         }
         let troubled = if slow_links.is_empty() { BTreeSet::new() } else { self.unusually_troubled() };
         let mut slow = BTreeMap::new();
@@ -141,33 +142,52 @@ impl Evidence {
 
     /// The members whose links are each slow more often than the median member's. On a network that is bad all over,
     /// the member with the most links would otherwise be blamed for every one of them.
+    ///
+    /// In a small cluster, the two worst members are an end of half the links of any other. So for them it will also do
+    /// to stand out from the links that neither has.
     fn unusually_troubled(&self) -> BTreeSet<MemberId> {
-        let troubles = self.link_troubles();
-        let usual =
-            median(troubles.values().map(|(trouble, links)| *trouble / *links).collect()).unwrap_or_default();
-        troubles
-            .into_iter()
-            .filter(|(_, (trouble, links))| *trouble / *links > usual.mul_f64(LINKS_STAND_OUT_BY))
-            .map(|(member, _)| member)
-            .collect()
+        let troubles = self.link_troubles().into_iter();
+        let mut each = Vec::from_iter(troubles.map(|(member, (trouble, links))| (trouble / links, member)));
+        each.sort_unstable();
+        let usual = median(each.iter().map(|(trouble, _)| *trouble).collect()).unwrap_or_default();
+        let worst = Vec::from_iter(each.iter().skip(COPIES).rev().take(2).map(|(_, member)| *member));
+        let (trouble, links) = self.trouble_apart_from(|member| worst.contains(member));
+        let elsewhere = trouble.checked_div(links).unwrap_or(usual).min(usual);
+        let is_unusual = |(trouble, member): &(Duration, MemberId)| {
+            *trouble > if worst.contains(member) { elsewhere } else { usual }.mul_f64(LINKS_STAND_OUT_BY)
+        };
+        each.into_iter().filter(is_unusual).map(|(_, member)| member).collect()
+    }
+
+    /// The trouble and the number of the links that have no suspect at either end.
+    fn trouble_apart_from(&self, is_suspect: impl Fn(&MemberId) -> bool) -> (Duration, u32) {
+        let troubles = self.trouble_by_link.iter().filter(|(ends, _)| !ends.iter().any(&is_suspect));
+        let primaries = self.members.iter().filter(|(primary, _)| !is_suspect(primary));
+        let links = primaries.flat_map(|(_, it)| it.links.keys()).filter(|follower| !is_suspect(follower));
+        (troubles.map(|(_, trouble)| *trouble).sum(), links.count() as u32)
+    }
+
+    /// The same for the links outside a zone, less those of one more member, which may be as bad.
+    pub(super) fn trouble_outside(
+        &self,
+        zone: usize,
+        roster: &Roster,
+        troubles: &LinkTroubles,
+    ) -> (Duration, u32) {
+        let is_near = |it: &MemberId| roster.get(*it).is_some_and(|it| it.zone == zone);
+        let worst = troubles.keys().filter(|it| !is_near(it)).max_by_key(|it| troubles[it]);
+        self.trouble_apart_from(|it| is_near(it) || worst == Some(it))
     }
 
     /// Whether stalls that fall on all links alike could have given the member its share of them.
-    pub(super) fn may_be_unlucky(&self, member: MemberId, roster: &Roster, troubles: &LinkTroubles) -> bool {
-        if self.least_round_trip(member) > WAIT_MARGIN {
-            return false;
-        }
-        let Some(&(trouble, links)) = troubles.get(&member) else { return false };
-        // Its zone, and one other member, may be as bad.
-        let is_near = |it: &MemberId| roster.members[it].zone == roster.members[&member].zone;
-        let worst = troubles.keys().filter(|it| !is_near(it)).max_by_key(|it| troubles[it]);
-        let add = |sum: (Duration, u32), it: &(Duration, u32)| (sum.0 + it.0, sum.1 + it.1);
-        let suspects = troubles.keys().filter(|it| is_near(it)).chain(worst);
-        let suspect = suspects.map(|it| &troubles[it]).fold(Default::default(), add);
-        // Each link is counted at both ends.
-        let all = troubles.values().fold(Default::default(), add);
-        let elsewhere = (all.0 / 2).saturating_sub(suspect.0) / (all.1 / 2).saturating_sub(suspect.1).max(1);
-        !is_significant(trouble, elsewhere * links)
+    pub(super) fn may_be_unlucky(
+        &self,
+        member: MemberId,
+        troubles: &LinkTroubles,
+        elsewhere: (Duration, u32),
+    ) -> bool {
+        self.least_round_trip(member) <= WAIT_MARGIN
+            && troubles.get(&member).is_some_and(|own| !is_significant(*own, elsewhere))
     }
 
     pub(super) fn link_troubles(&self) -> LinkTroubles {

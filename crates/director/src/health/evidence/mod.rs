@@ -33,6 +33,8 @@ pub(super) struct Evidence {
     /// Each slow zone, with since when it has been slow.
     slow_zones: BTreeMap<usize, (Time, Slowness)>,
     told_distances: BTreeMap<MemberId, Duration>,
+    /// Each link's part of its ends' `link_trouble`.
+    trouble_by_link: BTreeMap<[MemberId; 2], Duration>,
     /// How long, lately, each link has been slow.
     link_scores: BTreeMap<[MemberId; 2], Duration>,
     /// Each bad link, with until when it counts as bad. A link that is avoided is no longer timed.
@@ -238,6 +240,10 @@ impl Evidence {
         self.members.get(&member).is_some_and(|record| now < record.quick_until)
     }
 
+    pub fn was_ever_quick(&self, member: MemberId) -> bool {
+        self.members.get(&member).is_some_and(|record| record.quick_until > Time::ZERO)
+    }
+
     /// If most members' are, the fault is the leader's.
     pub fn has_late_heartbeats(&self, member: MemberId) -> bool {
         let is_late = |record: &&Record| record.transit > HEARTBEAT_INTERVAL;
@@ -339,6 +345,10 @@ impl Evidence {
             *starved = starved.mul_f64(left);
             *starved > WAIT_MARGIN
         });
+        self.trouble_by_link.retain(|ends, trouble| {
+            *trouble = trouble.mul_f64(left);
+            *trouble > WAIT_MARGIN && ends.iter().all(|end| roster.is_up(*end))
+        });
         for record in self.members.values_mut() {
             record.links.retain(|follower, link| link.is_remembered(now) && roster.is_up(*follower));
             record.traffic.fade(elapsed);
@@ -426,6 +436,12 @@ impl Evidence {
             return BTreeMap::new();
         }
         let (mut usual_outside, troubles) = (BTreeMap::new(), LazyCell::new(|| self.link_troubles()));
+        let mut trouble_outside = BTreeMap::new();
+        let mut may_be_unlucky = |member| {
+            let zone = trouble_outside.entry(roster.members[&member].zone);
+            let elsewhere = zone.or_insert_with_key(|zone| self.trouble_outside(*zone, roster, &troubles));
+            self.may_be_unlucky(member, &troubles, *elsewhere)
+        };
         let finding = |(member, slowness): (MemberId, Slowness)| {
             let usual = *usual_outside.entry(roster.members[&member].zone).or_insert_with_key(|zone| {
                 let others = self
@@ -443,7 +459,7 @@ impl Evidence {
             let Record { score, spell, .. } = self.members[&member];
             let is_steady = 4 * spell >= 3 * SCORE_MARGIN;
             let is_lasting = stands_out(score.max(spell), usual, SCORE_MARGIN)
-                && !(slowness.part == SlowPart::Answers && self.may_be_unlucky(member, roster, &troubles));
+                && !(slowness.part == SlowPart::Answers && may_be_unlucky(member));
             stands_out(score, usual, Duration::ZERO)
                 .then_some((member, Finding { slowness, score, is_lasting, is_steady }))
         };
