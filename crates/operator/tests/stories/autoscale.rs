@@ -239,6 +239,16 @@ fn a_file_with_a_new_size_is_carried_out_or_refused_and_its_old_size_never_comes
 }
 
 #[test]
+fn a_file_that_was_cancelled_with_a_later_scale_is_not_ignored_as_the_one_last_applied() {
+    let file = || apply(&format!("members: 12, {KEYS}"));
+    let mut model = Model::cluster(&format!("members: 9, {KEYS}"));
+    for request in [file(), scale(7), cancel()] {
+        model.ask(request);
+    }
+    assert!(model.refused(file()).contains("members 9 -> 12"));
+}
+
+#[test]
 fn a_persons_size_stands_with_any_new_bounds_that_allow_it() {
     let file =
         |members, max| apply(&format!("members: {members}, autoscale: {{min: 6, max: {max}}}, window: any"));

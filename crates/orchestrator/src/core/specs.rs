@@ -242,6 +242,9 @@ impl Transaction<'_> {
         requests.scaled_away = std::mem::take(&mut requests.scaled_away_before);
         left.retain(|it| !requests.scaled_away.contains(it));
         requests.scaled_away.extend(left);
+        if requests.scaled_away.iter().all(|it| ebb_plan::is_scaled_alike(it, &admission.spec)) {
+            requests.scaled_away.clear();
+        }
         Ok(self.accept(snapshot.cluster, admission, PastChange::CANCEL.into(), asker))
     }
 
@@ -366,7 +369,11 @@ impl Transaction<'_> {
             && what != PastChange::CANCEL
             && let Some(stored) = self.objects().clusters.get(&cluster.metadata.name)
         {
-            requests.scaled_away_before.clone_from(&stored.requests.scaled_away);
+            requests.scaled_away_before = match &stored.requests.scaled_away[..] {
+                // With no scale since, the stored spec is the one that was last applied.
+                [] => vec![stored.spec.clone()],
+                replaced => replaced.to_vec(),
+            };
         }
         cluster.requests.origin.get_or_insert(origin);
         let claimed = cluster.requests.claims.keys().copied();
