@@ -224,6 +224,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 ## Upgrades
 
 - [Upgrades](upgrades.md)
+- [Machines that missed an upgrade](machines-that-missed-an-upgrade.md)
 - [One design for versions, TLS and a gateway's succession](handshake-and-succession.md)
 - [Old homes open through one conversion](converting-old-homes.md)
 
