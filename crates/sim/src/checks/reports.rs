@@ -58,6 +58,8 @@ struct Question {
     awake: BTreeMap<(MemberId, BootId), MemberConfig>,
     /// The active and proposed epochs that their primaries have served.
     served: BTreeMap<(ShardId, u64), Epoch>,
+    /// Every epoch that the map has had since the question. A primary may serve a proposal until it hears of the next.
+    named: BTreeMap<(ShardId, u64), Epoch>,
     replicas: BTreeSet<(ShardId, MemberId)>,
     full: BTreeSet<(ShardId, MemberId)>,
     primaries: BTreeSet<(ShardId, MemberId)>,
@@ -93,7 +95,7 @@ impl World {
             self.check_lagging_claims(None);
         }
         let Some(((leader, _), _)) = leader else { return };
-        let ((memberships, awake, served, replicas, full, primaries), sharding) =
+        let ((memberships, awake, served, named, replicas, full, primaries), sharding) =
             (Default::default(), self.checks.sharding);
         self.checks.reports.question = Some(Question {
             caller,
@@ -102,6 +104,7 @@ impl World {
             memberships,
             awake,
             served,
+            named,
             replicas,
             full,
             primaries,
@@ -127,9 +130,15 @@ impl World {
             let replicas = active.clone().flat_map(|epoch| &epoch.replicas);
             question.replicas.extend(replicas.map(|replica| (*shard, replica.member)));
             question.primaries.extend(active.clone().map(|epoch| (*shard, epoch.primary)));
-            let is_served = |epoch: &&Epoch| process.node.served_epoch(own) == Some(epoch.number);
-            for epoch in active.chain(proposed.iter().map(|it| &it.epoch)).filter(is_served) {
-                question.served.entry((*shard, epoch.number)).or_insert_with(|| epoch.clone());
+            for epoch in active.clone().chain(proposed.iter().map(|it| &it.epoch)) {
+                question.named.entry((*shard, epoch.number)).or_insert_with(|| epoch.clone());
+            }
+            // Once a later epoch is active, the primary of this one can commit nothing.
+            if let Some(number) = process.node.served_epoch(own)
+                && active.clone().all(|epoch| epoch.number <= number)
+                && let Some(epoch) = question.named.get(&(*shard, number))
+            {
+                question.served.entry((*shard, number)).or_insert_with(|| epoch.clone());
             }
             if !question.full.contains(&(*shard, id)) {
                 let state = store.state(own);
