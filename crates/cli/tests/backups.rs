@@ -12,6 +12,7 @@ use jiff::Timestamp;
 use tempfile::TempDir;
 
 use crate::support::{Ebb, eventually, log_in_as_proxy, noise, number, text};
+use crate::upgrade::collections;
 
 const SMALL: &str = "members: 3, coordinators: 3";
 
@@ -331,6 +332,13 @@ fn an_export_is_one_instant_of_all_shards() {
 }
 
 /// `released_backups/make-backup` packed them. Never pack one again with a later build.
+fn unpack(release: &str, folder: &Path) {
+    let archive = format!("{}/tests/released_backups/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let mut unpack = Command::new("tar");
+    unpack.args(["--extract", "--gzip", "--file", &archive]).current_dir(folder);
+    assert!(unpack.status().unwrap().success());
+}
+
 #[test]
 fn the_backups_and_exports_of_earlier_releases_load_whole() {
     const DEADLINE: u64 = 4_102_444_800_000;
@@ -346,23 +354,33 @@ fn the_backups_and_exports_of_earlier_releases_load_whole() {
     };
     let ebb = Ebb::up_with("a=1,b=1,c=1");
     // A consistent snapshot of format 1 doesn't say how far its shards' clocks lagged.
-    for (release, added) in [("200e88c9", 1500), ("7852ecfe-unfinalized", 1500), ("7852ecfe", 0)] {
+    let strings = |name: &str| export(&ebb, &format!("{name} --match [^{{]*"));
+    for (release, added) in
+        [("200e88c9", 1500), ("7852ecfe-unfinalized", 1500), ("7852ecfe", 0), ("724bd113", 0)]
+    {
+        let has_collections = release == "724bd113";
+        let exported = |name: &str| if has_collections { strings(name) } else { export(&ebb, name) };
         let (folder, url) = place();
-        let archive = format!("{}/tests/released_backups/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
-        let mut unpack = Command::new("tar");
-        unpack.args(["--extract", "--gzip", "--file", &archive]).current_dir(folder.path());
-        assert!(unpack.status().unwrap().success());
+        unpack(release, folder.path());
         let name = format!("of-{release}");
         ebb.ok(&format!("backup verify {url}/backup"));
         restore(&ebb, &name, &format!("{url}/backup"));
-        assert_eq!(export(&ebb, &name), expected(DEADLINE + added), "the backup of {release}");
+        assert_eq!(exported(&name), expected(DEADLINE + added), "the backup of {release}");
         let mut restored = client(&ebb, &name);
         assert_eq!(restored.call(&["ONCE", "count", "paid", "INCR", "count"]).unwrap(), Value::Integer(1));
+        if has_collections {
+            collections::check_tokens(&mut restored);
+            collections::check(&mut restored);
+            collections::KEYS.iter().for_each(|key| _ = restored.call(&["DEL", key]).unwrap());
+        }
 
         expected(DEADLINE).keys().for_each(|key| _ = restored.call(&["DEL", key]).unwrap());
         assert!(export(&ebb, &name).is_empty());
         ebb.ok(&format!("import {name} -f {}/export", folder.path().display()));
-        assert_eq!(export(&ebb, &name), expected(DEADLINE), "the export of {release}");
+        assert_eq!(exported(&name), expected(DEADLINE), "the export of {release}");
+        if has_collections {
+            collections::check(&mut restored);
+        }
         ebb.ok(&format!("delete cluster {name} --destroy-data {name}"));
     }
 }

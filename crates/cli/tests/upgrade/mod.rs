@@ -1,8 +1,10 @@
 //! A home that a released build wrote opens whole in this one. `make-home` packed each; never pack one again
 //! with a later build. Their tokens, keys and passwords open nothing else.
 
+pub mod collections;
 mod conversion;
 mod fixture;
+mod held;
 
 use std::fs;
 use std::process::Command;
