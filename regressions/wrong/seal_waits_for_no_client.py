@@ -8,6 +8,7 @@ left of their work gets UNCERTAIN not run, and never MOVED. --control asks for n
 import re
 
 from harness import *
+from seals import LIMIT, expect_seal
 
 IS_SEALING = "--control" not in sys.argv
 
@@ -49,10 +50,7 @@ with Lab() as lab:
     time.sleep(0.3)
     if IS_SEALING:
         lab.ebb("maintenance", host, "--for", "6s")
-        began = time.monotonic()
-        lab.until(lambda: any(event["reason"] == "GatewaySealed" for event in lab.json("events")), 20)
-        lab.figure = f"sealed in {time.monotonic() - began:.1f} s"
-        lab.expect(time.monotonic() - began < 5, "it is sealed within 5 s")
+        expect_seal(lab)
         lab.expect(idle.socket.recv(1) == b"", "the idle connection is closed")
     ran_by_then = int(client.call("GET", "slow"))
     sender.join()
@@ -76,6 +74,6 @@ with Lab() as lab:
         lab.expect(lab.until(lambda: answer().isdigit(), 10), "it takes clients once its host has restarted")
         lab.converges(30)
         lab.ebb("maintenance", host, "--for", "10m")
-        lab.expect(lab.until(lambda: answer().startswith("MOVED"), 5), "it is sealed again")
+        lab.expect(lab.until(lambda: answer().startswith("MOVED"), LIMIT), "it is sealed again")
         lab.ebb("maintenance", host, "--for", "0s")
-        lab.expect(lab.until(lambda: answer().isdigit(), 5), "it takes clients once a person ends the maintenance")
+        lab.expect(lab.until(lambda: answer().isdigit(), LIMIT), "it takes clients once a person ends the maintenance")

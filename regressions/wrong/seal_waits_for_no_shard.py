@@ -5,6 +5,7 @@ Every member is frozen. --control freezes none.
 """
 
 from harness import *
+from seals import expect_seal
 
 with Lab() as lab:
     lab.ebb("up")
@@ -18,10 +19,7 @@ with Lab() as lab:
         lab.ebb("chaos", "freeze", *lab.members())
     link.send([("INCR", "count")])
     lab.ebb("maintenance", host, "--for", "10m", "--force")
-    began = time.monotonic()
-    lab.until(lambda: any(event["reason"] == "GatewaySealed" for event in lab.json("events")), 40)
-    lab.figure = f"sealed in {time.monotonic() - began:.1f} s"
-    lab.expect(time.monotonic() - began < 5, "it is sealed within 5 s")
+    expect_seal(lab)
     reply = link.read()
     lab.expect(reply == 2 or reply.startswith("UNCERTAIN"), f"the write is answered: {reply}")
     lab.ebb("chaos", "heal")
