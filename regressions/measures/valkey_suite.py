@@ -4,7 +4,7 @@
 $VALKEY names a checkout of Valkey 9.1, and `tclsh` and `valkey-server` are on PATH. It needs TIMEOUT=1800.
 
 A copy of the suite is made to log in as `proxy`, to flush by scanning, to keep Valkey's encodings to itself,
-to leave out the tests that block, and to go on past errors and open transactions between tests.
+to leave out the tests that block, and to go on past open transactions between tests. An error between tests needs a reason too.
 """
 
 import re
@@ -12,30 +12,60 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import *
 
-FILES = ["expire", "hashexpire", "keyspace", "scan", "multi", "scripting"]
-FILES += [f"type/{name}" for name in ["string", "incr", "hash", "set", "zset", "list", "list-2", "list-3"]]
-# Each pattern is looked for in a failed test's name and its error.
-REASONS = {
-    "Ebb has no blocking commands": r"left out|does not support blocking",
+# How many tests of each file pass. With fewer, an excuse has covered a new failure, or the file has ended early.
+PASSES = {"expire": 58, "hashexpire": 174, "keyspace": 31, "scan": 21, "multi": 25, "scripting": 96}
+PASSES |= {"type/string": 72, "type/incr": 31, "type/hash": 82, "type/set": 114, "type/zset": 272}
+PASSES |= {"type/list": 149, "type/list-2": 2, "type/list-3": 10}
+# Each pattern is Ebb's refusal of a command that it lacks, and excuses any test or setup that gets it.
+LACKS = {
+    "Ebb has no blocking commands": r"^left out$|does not support blocking",
     "Ebb has no streams": r"does not support (streams|'x)",
     "Ebb has no publish and subscribe": r"does not support publish",
     "Ebb has no KEYS or RANDOMKEY, which would cover every shard": r"(?i)command '(keys|randomkey)'",
-    "Ebb has no DUMP or RESTORE, which use Valkey's encodings": r"(?i)command '(dump|restore)'|\"dump\": no such",
+    "Ebb has no DUMP or RESTORE, which use Valkey's encodings": r"(?i)command '(dump|restore)'",
     "Ebb lacks these commands on strings": r"(?i)command '(msetex|setbit|getbit|substr|lcs)'",
     "Ebb has no MEMORY, OBJECT, TIME, SAVE or SHUTDOWN": r"(?i)command '(memory|object|time|save|shutdown)'",
-    "CONFIG changes nothing, and neither it nor CLIENT runs in a transaction": r"this form of CONFIG|inside a transaction",
-    "CLIENT has no REPLY, and counts no watches": r"subcommand 'reply'|get_field_in_client_info",
-    "DBSIZE and the keys of INFO are estimates": r"COPY basic usage for string|\[get_keys r\]",
-    "A script with no KEYS has no slot, and so no keys": r"names none in KEYS",
-    "A script has limits on its steps, its depth and a call's arguments": r"ran too long|nested too deeply|massive arg",
-    "A script has no coroutines and no loadstring": r"basic types metatable|Binary code loading",
+    "CONFIG changes nothing": r"subcommand 'set' .* this form of CONFIG",
+    "Neither CONFIG nor CLIENT runs in a transaction": r"support '(config|client)' inside a transaction",
+    "CLIENT has no REPLY": r"subcommand 'reply'",
+    "Ebb has no FUNCTION": r"command 'function'",
     "Ebb has no WAIT, since every write waits, and no ACL": r"support 'wait|command 'acl'",
-    "INFO counts neither scripts nor errors": r"number_of_cached_scripts|FLUSH ASYNC|errorrstat",
-    "INFO counts no fields with deadlines": r"expired_fields metric|keys_with_volatile_items tracking",
-    "INFO counts no expired keys": r"\[s expired_keys\]",
-    "A collection may take 1 MiB": r"collection is too large|may take 1 MiB",
-    "A key may have 16 KiB": r"a key may have 16 KiB",
 }
+# Each excuses one test, and only for the error beside its name.
+EXCEPTIONS = {
+    "An earlier test needed DUMP": {
+        "Hash ziplist of various encodings - sanitize dump": '"dump": no such',
+        "List of various encodings - sanitize dump": '"dump": no such',
+    },
+    "An earlier test needed KEYS to delete its keys, so DBSIZE counts those": {
+        "COPY basic usage for string": r"^Expected 'foobar 2' to be equal to 'foobar \d+'",
+    },
+    "DBSIZE is an estimate, and lags. These may pass, and PASSES leaves them out": {
+        "Server should actively expire keys incrementally": "Keys did not actively expire",
+        "DBSIZE should be 10000 now": r"^Expected '10000' to equal or match '100\d\d'",
+    },
+    "A script with no KEYS has no slot, and so no keys": {
+        "EVAL - Lua number -> Redis integer conversion": "names none in KEYS",
+    },
+    "A script has limits on its steps, its depth and a call's arguments": {
+        "EVAL - cmsgpack pack/unpack smoke test": "ran too long",
+        "Measures elapsed time os.clock()": "ran too long",
+        "Script return recursive object": "nested too deeply",
+        "Script check unpack with massive arguments": "too many values at once",
+    },
+    "A script has no coroutines and no loadstring": {
+        "Try trick readonly table on basic types metatable": r"^Expected $",
+        "Binary code loading failed": "nonexistent global variable 'loadstring'",
+    },
+    "INFO counts no fields with deadlines": {
+        "expired_fields metric increments by one when single hash field expires": "empty string as operand",
+        "RESTORE REPLACE clears keys_with_volatile_items tracking": r"^Expected '# Keyspace",
+    },
+    "A collection may take 1 MiB": {"ziplist implementation: value encoding and backlink": "may take 1 MiB"},
+    "A key may have 16 KiB": {"Regression for pattern matching very long nested loops": "a key may have 16 KiB"},
+}
+# These lines assert figures that INFO and CLIENT INFO lack or only estimate. The rest of their tests still counts.
+FIGURES = rb" *assert_(equal|match) .*(\[get_keys|\[s expired_keys\]|\[errorrstat |client_info .*watch|cached_scripts:)"
 SHIMS = r"""
 rename valkey connect_only
 proc valkey {args} {
@@ -48,7 +78,7 @@ set ::is_raw 0
 rename test run_test
 proc test {args} {
     if {[regexp -nocase {\m(b[lr]pop|blmove|b[lz]mpop|bzpop|wait_for_blocked)} $args]} {
-        return [puts "\[err\]: [lindex $args 0]\nleft out"]
+        return [send_data_packet $::test_server_fd err "[lindex $args 0]\nleft out"]
     }
     catch {ask readraw 0; ask discard}
     catch {ask readraw $::is_raw}
@@ -73,7 +103,10 @@ proc r {args} {
     }
     if {$::cur_test ne ""} {return [ask {*}$args]}
     if {$command eq "readraw"} {set ::is_raw $verb}
-    if {[catch {ask {*}$args} reply]} {return ""}
+    if {[catch {ask {*}$args} reply]} {
+        send_data_packet $::test_server_fd err "between tests: [lrange $args 0 1]\n$reply"
+        return ""
+    }
     return $reply
 }
 """
@@ -88,8 +121,8 @@ def run(number, file):
     (folder / "src").symlink_to(pathlib.Path(shutil.which("valkey-server")).parent)
     test = folder / "tests" / "unit" / f"{file}.tcl"
     lines = test.read_bytes().splitlines(keepends=True)
-    # The rest of such a test still counts.
-    test.write_bytes(b"".join(it for it in lines if not re.match(rb" *assert_equal \d+ .get_keys_with_volatile", it)))
+    kept = b"".join(it for it in lines if not re.match(FIGURES, it))
+    test.write_bytes(kept.replace(b"*too many results to unpack*", b"*too many values at once*"))
     helper = folder / "tests" / "test_helper.tcl"
     helper.write_text(helper.read_text().replace("# parse arguments", SHIMS + "# parse arguments", 1))
     # The same tests would run again as functions, and with `server` for `redis`.
@@ -105,19 +138,29 @@ def run(number, file):
     return re.findall(r"^\[(ok|err|exception|TIMEOUT)\]: (.*)\n(?=(.*))", output.partition("The End")[0], re.MULTILINE)
 
 
+def excuse(verdict, name, why):
+    """An exception or a timeout ends its file, so it has none."""
+    reasons = [reason for reason, pattern in LACKS.items() if re.search(pattern, why)]
+    reasons += [reason for reason, tests in EXCEPTIONS.items() if name in tests and re.search(tests[name], why)]
+    return reasons[0] if reasons and verdict == "err" else None
+
+
 with Lab() as lab:
     signal.alarm(0)
     lab.ebb("up", "--hosts", "a=1,b=1,c=1")
-    files, counts, excused = sys.argv[1:] or FILES, {}, collections.defaultdict(list)
+    files, counts, excused = sys.argv[1:] or list(PASSES), {}, collections.defaultdict(list)
     with ThreadPoolExecutor(len(files)) as pool:
         for file, results in zip(files, pool.map(run, range(len(files)), files)):
             for verdict, name, why in results:
                 if verdict != "ok":
-                    name = f"{file}: {name.partition(' in tests/')[0]}"
-                    reason = next((it for it, pattern in REASONS.items() if re.search(pattern, f"{name}: {why}")), None)
-                    excused[reason].append(name) if reason else lab.expect(False, f"{name}: {why[:200]}")
-            counts[file] = (sum(result[0] == "ok" for result in results), len(results))
-            lab.expect(counts[file][0], f"{file}: {counts[file][0]} of {counts[file][1]} pass")
+                    name = name.partition(" in tests/")[0]
+                    if reason := excuse(verdict, name, why):
+                        excused[reason].append(f"{file}: {name}")
+                    else:
+                        lab.expect(False, f"{file}: {verdict}: {name}: {why[:200]}")
+            tests = [verdict for verdict, name, _ in results if not name.startswith("between tests")]
+            passes, _ = counts[file] = tests.count("ok"), len(tests)
+            lab.expect(passes >= PASSES[file], f"{file}: {passes} of {len(tests)} pass, and {PASSES[file]} must")
     for reason, names in excused.items():
         print(f"{reason} ({len(names)}):", *names, sep="\n    ")
     lab.figure = "{} of {} pass".format(*map(sum, zip(*counts.values())))
