@@ -298,3 +298,32 @@ impl HandOver {
         letters.map(|letter| Introduction { letter, is_first: known.is_none() }).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_seal_takes_under_five_seconds_though_the_map_the_client_and_its_shard_all_stand_still() {
+        let from = SocketAddr::from(([10, 0, 0, 1], 1));
+        let (mut seal, mut now, mut given_up) =
+            (HandOver::new(Purpose::Seal, 1, from, Time::ZERO), Time::ZERO, None);
+        while !seal.is_complete() {
+            // The rest is for the request to reach the gateway, and for its report to return.
+            assert!(now < Duration::from_millis(4600));
+            given_up = given_up.or(seal.plan().time_for_requests().map(|time| now + time));
+            let outstanding = Outstanding {
+                may_write: given_up.is_none_or(|at| now < at),
+                is_following: true,
+                may_be_overtaken: true,
+                is_unsettled: true,
+                is_lingering: true,
+                may_be_taken: true,
+            };
+            let clients = [(from.ip(), Tally { outstanding, ..Tally::default() })].into();
+            seal.advance(Census { is_in_maps: true, is_needed: false, clients }, now);
+            now += Duration::from_millis(10);
+        }
+        assert!(given_up.is_some_and(|at| at < now), "it was sealed while a write could still run");
+    }
+}

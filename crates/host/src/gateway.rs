@@ -502,16 +502,19 @@ impl Front {
     }
 
     fn open(&mut self, cluster: &str) -> Result<()> {
-        self.open_on(cluster, self.listen(cluster)?)
+        // The port is saved only after it opens, and a power cut can take the folder, so neither would do alone.
+        let is_first = self.clusters[cluster].port.is_none()
+            && matches!(self.port_owner(cluster).try_exists(), Ok(false));
+        self.open_on(cluster, self.listen(cluster)?, is_first)
     }
 
-    fn open_on(&mut self, cluster: &str, listeners: Vec<TcpListener>) -> Result<()> {
+    fn open_on(&mut self, cluster: &str, listeners: Vec<TcpListener>, is_first: bool) -> Result<()> {
         listeners.iter().try_for_each(|listener| listener.set_nonblocking(true))?;
         let address = listeners[0].local_addr()?;
         let served = self.clusters.get_mut(cluster).expect("it is served");
         info!("serving {cluster} at {}", address);
         (served.port, served.has_side_ports) = (Some(address.port()), Some(listeners.len() > 1));
-        let entrance = Entrance { address, listeners, is_sealed: self.sealer.has_a_seal() };
+        let entrance = Entrance { address, listeners, is_sealed: self.sealer.has_a_seal(), is_first };
         // The port must not take an ended password even for a moment, but must know it in case it overlaps after all.
         let users = served.members.users.clone().without(&self.logins.ended(cluster, &served.members.users));
         let service =

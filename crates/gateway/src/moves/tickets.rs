@@ -150,6 +150,8 @@ struct Ticket {
 #[derive(Default)]
 pub struct Tickets {
     pub recent: Arc<RecentKeys>,
+    /// This host has never served the cluster before, so [`Self::recent`] lacks nothing however young it is.
+    pub is_first: bool,
     all: BTreeMap<u64, Ticket>,
     /// Each of these pairs something with a ticket's number. A void ticket has no keys here, and a running one no digest.
     by_digest: BTreeSet<(u64, u64)>,
@@ -198,7 +200,7 @@ impl Tickets {
         let login = self.logins.get(&origin).filter(|_| application.counts_from_login);
         let since = login.map_or(Tick::of(now.saturating_sub(age)), |(tick, _)| *tick);
         // An earlier process may have run later requests. The age allows for a slow letter.
-        let has_forgotten = login.is_none() && age > now + DELIVER_WITHIN;
+        let has_forgotten = !self.is_first && login.is_none() && age > now + DELIVER_WITHIN;
         self.granted.retain(|_, at| now < *at + ANSWERS_KEPT_FOR);
         let mut time_to_resend = match doubted {
             Doubted::AllWrites => Some(Duration::ZERO),

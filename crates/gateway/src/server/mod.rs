@@ -112,12 +112,14 @@ pub struct Entrance {
     pub listeners: Vec<TcpListener>,
     /// No request may start, from the first connection on.
     pub is_sealed: bool,
+    /// No earlier process on this host can have run a request of the cluster.
+    pub is_first: bool,
 }
 
 impl Entrance {
     /// For clients that come by [`Service::adopt`].
     pub fn adopting(address: SocketAddr) -> Self {
-        Self { address, listeners: Vec::new(), is_sealed: false }
+        Self { address, listeners: Vec::new(), is_sealed: false, is_first: false }
     }
 }
 
@@ -219,11 +221,12 @@ impl Gateway {
         let members = watch::Sender::new(members);
         let contacts = Arc::new(Contacts::new(self, access, &entrance, members.subscribe()));
         let hand_overs = hand_over::start(&contacts, entrance.is_sealed);
-        let Entrance { address, mut listeners, is_sealed } = entrance;
+        let Entrance { address, mut listeners, is_sealed, is_first } = entrance;
+        contacts.post.moves(|moves, _| moves.tickets.is_first = is_first);
         // The listener's loop comes last, since it may at once pass connections to the others.
         for (place, id) in Vec::from_iter(contacts.loops.all().enumerate()).into_iter().rev() {
             let listeners = if place == 0 { std::mem::take(&mut listeners) } else { Vec::new() };
-            let entrance = Entrance { address, listeners, is_sealed };
+            let entrance = Entrance { address, listeners, is_sealed, is_first };
             contacts.loops.tell(id, Event::Open(contacts.clone(), entrance));
         }
         let tasks =

@@ -83,7 +83,7 @@ pub(crate) fn remembered_ports(home: &Home) -> Vec<(u16, PathBuf)> {
     let mut ports = Vec::new();
     for folder in folders_of_hosts(home).chain([endpoint_folder(home)]) {
         ports.extend(remembered_metrics_port(&folder));
-        for (cluster, served) in remembered(&folder) {
+        for (cluster, served) in remembered(&folder).into_iter().filter(|(_, it)| it.port.is_some()) {
             let owner = port_owners(&folder).join(&cluster);
             // A power cut may have taken it.
             if ebb_api::validate_name("cluster", &cluster).is_ok()

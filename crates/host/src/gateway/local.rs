@@ -115,7 +115,7 @@ impl Local {
         let users = members.users.clone().without(&logins.ended(&settings.cluster, &members.users));
         let service = gateway.serve(
             Access { cluster: permit.cluster, peer_key: permit.key },
-            Entrance { address, listeners: vec![listener], is_sealed: false },
+            Entrance { address, listeners: vec![listener], is_sealed: false, is_first: false },
             Members { users, ..members.clone() },
         );
         service.set_members(members);

@@ -141,7 +141,7 @@ impl Front {
             listeners.entry(cluster).or_insert((Vec::new(), introductions)).0.push(listener.into());
         }
         for (cluster, (listeners, introductions)) in listeners {
-            self.open_on(&cluster, listeners)?;
+            self.open_on(&cluster, listeners, false)?;
             self.services[&cluster].set_divided(true);
             self.services[&cluster].inherit_introductions(&introductions)?;
         }

@@ -90,6 +90,16 @@ fn a_key_that_was_used_since_the_move_began_gets_no_valid_ticket() {
 }
 
 #[test]
+fn a_gateway_that_is_younger_than_the_move_refuses_tickets_unless_it_is_its_hosts_first() {
+    for is_first in [false, true] {
+        let mut it = Successor { now: Time::from_secs(1), ..Successor::new() };
+        it.tickets.is_first = is_first;
+        it.tickets.recent.note(&request("used"), CALLER.hash(), Time::ZERO);
+        assert_eq!(it.issue(1, false, &[("unused", 1), ("used", 2)]), [is_first, false]);
+    }
+}
+
+#[test]
 fn after_a_late_login_only_later_uses_count_however_close_they_are() {
     let mut it = Successor::new();
     it.tickets.recent.note(&request("before"), CALLER.hash(), it.now);
