@@ -41,10 +41,30 @@ impl Reach {
 /// With a caller's hash.
 type Name = (u64, Reach);
 
-struct Fence {
+/// A fence's time. That of a read's runs from the use of its ticket, though the fence rises only at the next write.
+#[derive(Clone, Copy)]
+pub struct Term {
     time_left: Duration,
     /// `None` until its time has begun.
     last_met: Option<Time>,
+}
+
+impl Term {
+    pub fn begin(reach: Reach, now: Time) -> Self {
+        Self { time_left: reach.lasts(), last_met: Some(now) }
+    }
+
+    /// Due for each request within the fence's reach.
+    pub fn meet(&mut self, now: Time) {
+        let pause = self.last_met.replace(now).map_or(Duration::ZERO, |at| now.saturating_sub(at));
+        let counted =
+            if Guard::FencesOutlastPauses.holds() { pause.min(LONGEST_COUNTED_PAUSE) } else { pause };
+        self.time_left = self.time_left.saturating_sub(counted);
+    }
+}
+
+struct Fence {
+    term: Term,
     lapses_at: Time,
 }
 
@@ -57,23 +77,30 @@ pub struct Fences {
 impl Fences {
     /// Its time begins now. Returns whether it is new.
     pub fn raise(&mut self, name: Name, now: Time) -> bool {
-        self.put(name, name.1.lasts(), Some(now), now + LONGEST_SILENCE)
+        self.put(name, Term::begin(name.1, now), now + LONGEST_SILENCE)
+    }
+
+    /// The same for one whose time has already begun. A fence that stands is never shortened.
+    pub fn raise_for(&mut self, name: Name, term: Term, now: Time) -> bool {
+        let standing = self.all.get(&name).map_or(term, |it| it.term);
+        let term = Term {
+            time_left: term.time_left.max(standing.time_left),
+            last_met: term.last_met.zip(standing.last_met).map(|(one, other)| one.max(other)),
+        };
+        self.put(name, term, now + LONGEST_SILENCE)
     }
 
     /// The same for one whose time begins with the first request that it refuses.
     pub fn raise_ahead(&mut self, name: Name, lapses_at: Time) -> bool {
-        self.put(name, name.1.lasts(), None, lapses_at)
+        self.put(name, Term { time_left: name.1.lasts(), last_met: None }, lapses_at)
     }
 
     /// Due for each request within its reach.
     pub fn refuses(&mut self, name: Name, now: Time) -> bool {
-        let Some(fence) = self.all.get(&name) else { return false };
-        let pause = fence.last_met.map_or(Duration::ZERO, |at| now.saturating_sub(at));
-        let counted =
-            if Guard::FencesOutlastPauses.holds() { pause.min(LONGEST_COUNTED_PAUSE) } else { pause };
-        let time_left = fence.time_left.saturating_sub(counted);
-        let stands = !time_left.is_zero();
-        self.put(name, time_left, Some(now), if stands { now + LONGEST_SILENCE } else { now });
+        let Some(&Fence { mut term, .. }) = self.all.get(&name) else { return false };
+        term.meet(now);
+        let stands = !term.time_left.is_zero();
+        self.put(name, term, if stands { now + LONGEST_SILENCE } else { now });
         stands && Guard::DoubtedTicketsAreFenced.holds()
     }
 
@@ -93,8 +120,8 @@ impl Fences {
         self.all.len()
     }
 
-    fn put(&mut self, name: Name, time_left: Duration, last_met: Option<Time>, lapses_at: Time) -> bool {
-        let old = self.all.insert(name, Fence { time_left, last_met, lapses_at });
+    fn put(&mut self, name: Name, term: Term, lapses_at: Time) -> bool {
+        let old = self.all.insert(name, Fence { term, lapses_at });
         if let Some(old) = &old {
             self.by_lapse.remove(&(old.lapses_at, name));
         }

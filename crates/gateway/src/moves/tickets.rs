@@ -17,7 +17,7 @@ use std::time::Duration;
 use ebb_protocol::Time;
 
 use super::applications::{Application, Doubted, EqualWrites, Redirect, Redirected};
-use super::fences::{Fences, LONGEST_SILENCE, Reach};
+use super::fences::{Fences, LONGEST_SILENCE, Reach, Term};
 use super::letter::DELIVER_WITHIN;
 use super::recent_keys::{Footprint, RecentKeys, Tick};
 
@@ -141,6 +141,8 @@ struct Ticket {
     /// Of such a one: the digests of the used tickets that it has replaced.
     earlier: BTreeSet<u64>,
     fenced_at: Option<Time>,
+    /// Of a read's that was used in doubt: the time of the fence that the next write will raise.
+    term: Option<Term>,
     first_refused_a_pipeline_at: Option<Time>,
     issued_at: Time,
     until: Time,
@@ -254,6 +256,7 @@ impl Tickets {
                     && !(is_for_a_stopover || may_be_scattered),
                 earlier: BTreeSet::new(),
                 fenced_at: None,
+                term: None,
                 first_refused_a_pipeline_at: None,
                 issued_at: now,
                 until: now + KEPT_FOR,
@@ -387,10 +390,12 @@ impl Tickets {
                 self.fence_start(number, now);
             }
             if is_doubted {
+                let term = self.all[&number].term.unwrap_or(Term::begin(reach, now));
                 if !self.all[&number].may_be_split {
                     self.remove(number);
                 }
-                self.raise(entrant.caller, reach, now);
+                let is_new = self.fences.raise_for((entrant.caller, reach), term, now);
+                self.recent.tickets(entrant.caller).fetch_add(is_new.into(), SeqCst);
             }
         }
         match own {
@@ -410,12 +415,32 @@ impl Tickets {
                     let kept_for = if ticket.may_be_split { LONGEST_SILENCE } else { USED_KEPT_FOR };
                     (ticket.state, ticket.until, ticket.is_in_doubt) =
                         (State::Running(Arc::downgrade(entrant.run)), now + kept_for, is_in_doubt);
+                    let awaits_a_write = is_in_doubt && !(entrant.footprint.is_write || ticket.may_be_split);
+                    ticket.term = awaits_a_write.then(|| Term::begin(entrant.reach(), now));
                 });
                 Admission::Ticketed
             }
             None if repeats_an_awaited_read => Admission::Free,
             None if self.is_stopped(entrant, now) || self.refuse(entrant, now) => Admission::Overtaken,
-            None => Admission::Free,
+            None => {
+                self.meet_terms(entrant, now);
+                Admission::Free
+            }
+        }
+    }
+
+    /// A read that runs counts towards the fences that equal ones have prepared.
+    fn meet_terms(&mut self, entrant: &Entrant, now: Time) {
+        let Some(&key) = entrant.footprint.keys.first().filter(|_| !entrant.footprint.is_write) else {
+            return;
+        };
+        for number in numbers(&self.by_key, key) {
+            if let Some(Ticket { term: Some(term), request, is_for_a_stopover, .. }) =
+                self.all.get_mut(&number)
+                && (request.digest, *is_for_a_stopover) == (entrant.digest, entrant.is_at_a_stopover())
+            {
+                term.meet(now);
+            }
         }
     }
 

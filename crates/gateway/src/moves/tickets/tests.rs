@@ -194,6 +194,30 @@ fn a_pipelined_read_leaves_an_equal_reads_ticket_alone() {
 }
 
 #[test]
+fn the_fence_on_a_read_counts_from_the_use_of_its_ticket_but_not_a_pause() {
+    // Reads come every 500 ms, or not at all, for the 3 s before the write.
+    for (reads, refused) in [(6, 1), (0, 6)] {
+        let (mut it, step) = (Successor::new(), Duration::from_millis(500));
+        let read = Footprint { is_write: false, ..footprint("key") };
+        let requests = vec![Redirected { digest: 1, footprint: read.clone() }];
+        let application =
+            Application { requests, doubted: Doubted::EqualRequests, ..Application::question(CALLER) };
+        it.tickets.issue(([10, 0, 0, 1], 1).into(), 1, application, it.now);
+        assert_eq!(it.admit_any(read.clone(), 1, Way::Plain), Ticketed);
+        for turn in 0..6 {
+            it.now += step;
+            assert!(turn >= reads || it.admit_any(read.clone(), 1, Way::Plain) == Free);
+        }
+        assert_eq!(it.admit(("key", 2), Way::Plain), Free);
+        let later = std::iter::repeat_with(|| {
+            it.now += step;
+            it.admit_any(read.clone(), 1, Way::Plain)
+        });
+        assert_eq!(later.take_while(|it| *it == Overtaken).count(), refused, "after {reads} reads");
+    }
+}
+
+#[test]
 fn equal_writes_that_may_swap_run_only_in_the_first_ones_pipeline() {
     let mut it = Successor { equal_writes: EqualWrites::MaySwap, ..Successor::new() };
     let sets = [("key", 1), ("key", 1), ("key", 2)];
