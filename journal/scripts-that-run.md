@@ -115,3 +115,22 @@ Three tests changed, and none became less strict.
 
 The test of several event loops passed on one, two and four cores, and the Debian package was built without root. `scripts/tools.sh`
 now pins the client libraries and linters, since a new release of any could fail CI with no change of ours.
+
+## What CI took back
+
+For 0.6.1 we traced each of the seven. One had met a bug, four were at fault themselves, and two measure a promise that has little slack. The runs are of development builds, at load averages of 145 to 240 on 32 cores.
+
+| Script | Cause | Change | Passed | Seconds |
+|---|---|---|---|---|
+| `retired_hosts_double_pipelines` | [A bug](bugs/new-gateway-refuses-every-redirect.md), and not the load | The product only | 24 of 24 | 23 to 32 |
+| `growth_leaves_clients_on_old_gateways` | It counted the share while clients were being moved | It counts once every address has arrived, all within 40 s. Arriving had 30 s more before. The share is now 82 to 84% | 20 of 20 | 21 to 29 |
+| `orchestrator_log_never_rotates` | Each name in a command costs 0.13 ms, and it sent 1.8 million | A tenth as many names, ten times as long. It also demands that they reached the log. It still fails on 02cd9fd | 20 of 20 | 37 to 59 |
+| `taken_port_fails_five_controllers` | Its rival could come too late | It then tries a new home, up to 12. Every start must succeed. It still fails on 0.5.0 | 20 of 20 | 4 to 7 |
+| `reissued_name_revives_a_revoked_token` | Its admin could come too late | If the audit shows that, it sets the scene again, up to 20 times. It also does if the command ended before the new token existed, which used to pass | 20 of 20 | 4 to 13 |
+| `seal_waits_for_no_shard` | With every member frozen, a seal takes 0.75 + 3.7 + 0.1 s by design | It goes by the events' times, and measures 4.64 to 4.83 s | 20 of 20 | 12 to 20 |
+| `seal_waits_for_no_client` | The same, with the cut-off of 3.25 s | The same, and 3.70 to 4.10 s | 20 of 20 | 16 to 22 |
+
+No run needed a second scene. We forced one in `reissued_name_revives_a_revoked_token` with a late revocation, but had no build with its bug at hand.
+
+A limit of 5 s on 4.8 would still fail CI some day, and a shorter seal would cut clients off sooner. So the two scripts of seals keep their limit, and stay in `scripts/long-checks`. CI runs their `_untimed` forms, which make every other demand
+and allow 15 s. Each passed 12 of 12. `a_seal_takes_under_five_seconds_though_the_map_the_client_and_its_shard_all_stand_still` holds the gateway's own timers to 4.6 s, with no clock.

@@ -73,7 +73,21 @@ A real member refuses `hset`, `sadd` and `zadd`, and runs a removal from each. A
 - Scripts keep their 100 ms of processor time in tests that turn the other limits off, and only a change to the product can end that. The tests of cold keys and of `incrbyfloat` use 30 and 8 ms in all, over all their runs and with their setup.
 - Slow holders would let the test of a lost watch pass for the wrong reason.
 - While a sweep logs uncommitted entries again, a full disk has less free than their flush would take: 1.7 MB for 2.1 MB in the test above. The room returns with the old segment.
-- We didn't try the proposals for the shim of Valkey's suite or for the withdrawn proposal.
+
+## The two proposals, once tried
+
+**Valkey's suite** now has one kind of general excuse: Ebb's refusal of a command that it lacks. Every other names a test and its error, no exception is excused, errors between tests are judged, and each file must keep its number of passes.
+Lines that assert a figure of `INFO` are dropped, so the rest of their tests count. With Valkey 9.1.0, 1,138 of 1,432 pass, where 1,126 of 1,428 did.
+
+- The old form failed on this release, unnoticed: `unpack` now halts a script with other words. The test expects those, and the rest of it passes.
+- `COPY basic usage for string` had the wrong excuse. An earlier test needs `KEYS` to delete its keys.
+- The shim printed beside the suite, and so hid four passes. It now reports through the suite.
+- The only swallowed error between tests was `FUNCTION FLUSH`.
+- Two tests need `DBSIZE` to be exact at once, and fail now and then. They are named, and not counted.
+- One run, at a load of 240, lost primaries in several of its 14 clusters with no fault. We kept no logs, and the next two runs didn't.
+
+**The withdrawn proposal** counts, while no later epoch is active. Seed 1799780368 takes another course on this release, and holds with either check. In its old trace epoch 1 was active while 2 was served, so the added condition lets it pass.
+Without `MembersConfirmStatus`, the old check and the new each catch 3 of the first 40 seeds that stress it.
 
 ## The tests that changed with the work on slow machines
 
