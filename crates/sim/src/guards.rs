@@ -79,6 +79,9 @@ pub fn stress(guard: Guard, seed: u64) -> Result<Summary, Broken> {
         | Guard::LeftWatchesAreReported => {
             return crate::connections::run(seed);
         }
+        Guard::SealsKeepTheOrder | Guard::EarlierSuccessorsAreAsked | Guard::MapsNameEveryOrigin => {
+            return crate::connections::chains::run(seed);
+        }
         Guard::DoubtedTicketsAreFenced
         | Guard::FencesOutlastPauses
         | Guard::UnreadRedirectsStayOpen
@@ -209,6 +212,9 @@ fn faults_for(guard: Guard) -> Vec<Fault> {
         | Guard::FencesOutlastPauses
         | Guard::UnreadRedirectsStayOpen
         | Guard::CrossingCallsGetTickets
+        | Guard::SealsKeepTheOrder
+        | Guard::EarlierSuccessorsAreAsked
+        | Guard::MapsNameEveryOrigin
         | Guard::LeftWatchesAreReported => {
             unreachable!("connections run alone")
         }

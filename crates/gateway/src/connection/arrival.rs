@@ -7,6 +7,7 @@ use ebb_protocol::guard::Guard;
 use ebb_resp::Request;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::departure::Departure;
 use super::library::Library;
 use super::{Backend, Connection};
 use crate::forward::Tag;
@@ -36,7 +37,7 @@ pub(super) struct Arrival {
 struct Wait {
     /// The barrier that it waits at, and how many of its bytes had been read before.
     asked: Option<(u64, u64)>,
-    /// This gateway's own, for the stopovers. It follows the others, since one may begin until those are passed.
+    /// The one for the stopovers, here or at another successor. It follows the others, since one may begin until those are passed.
     asked_here: Option<u64>,
     cleared_bytes: u64,
     pilot: Option<PilotRun>,
@@ -49,7 +50,7 @@ pub(super) enum Standing {
     Behind,
     /// Another gateway waits for it to run.
     Pilot,
-    /// It is a pilot that later requests may have overtaken.
+    /// It is a pilot that later requests may have overtaken, or that came too late for a seal.
     Overdue,
     /// Its client has other requests here, which may be earlier or later.
     Unordered,
@@ -76,11 +77,21 @@ impl<S> Connection<S> {
 
     /// Of the request that was just parsed.
     pub(super) fn standing(&mut self, request: &Request, backend: &mut impl Backend, now: Time) -> Standing {
-        if !self.is_a_cluster_library() {
+        let departure = self.departure.as_deref();
+        let sealing = departure.filter(|it| it.order.is_seal);
+        // A redirect has waited for the earlier requests, and a refusal has no order to keep.
+        let is_turned_away =
+            |it: &Departure| it.is_redirected || it.is_refusing() || !Guard::SealsKeepTheOrder.holds();
+        // A pilot's redirects must leave together, or a new call could pass for the later ones.
+        let is_amid_a_pilot = departure.is_some_and(|it| it.pilot.is_open);
+        if !self.is_a_cluster_library() || sealing.is_some_and(is_turned_away) || is_amid_a_pilot {
             return Standing::Clear;
         }
+        let (is_being_sealed, is_shut) = (sealing.is_some(), self.is_shut());
+        // A client that is being handed over has only later requests elsewhere, however long it or this gateway stands still.
+        let known_at = departure.filter(|it| it.has_another_map()).map_or(now, |it| it.ordered_at);
         match &mut self.arrival.in_use {
-            Some((_, at)) if now < *at + MAY_HAVE_LEFT => *at = now,
+            Some((_, at)) if known_at < *at + MAY_HAVE_LEFT => *at = now,
             in_use => {
                 let (source, stops_over) = (backend.source(), super::stops_over(&self.session));
                 *in_use = Some((backend.moves(|moves, now| moves.note_use(source, stops_over, now)), now));
@@ -104,6 +115,7 @@ impl<S> Connection<S> {
             && self.resends_at_the_unlisted_port(myself, backend);
         let (standing, is_over) = backend.moves(|moves, now| {
             let mut sources = moves.sources(caller.source, !self.has_run_requests(), now);
+            sources.retain(|at, _| !moves.is_after_this_one(caller.source, *at, is_being_sealed, now));
             // A pool's connection is free again only once it has all its replies.
             sources.retain(|_, tie| Guard::SuccessorWaits.holds() && (!is_pooled || *tie == Tie::Notifying));
             if !(wait.is_past_pilots || is_a_new_call) {
@@ -115,8 +127,8 @@ impl<S> Connection<S> {
                         (wait.pilot, wait.asked, wait.asked_here) = (Some(run), None, None);
                         let has_used_the_main_port = self.stopover.came_from_the_main_port
                             || self.side_port.is_none() && self.has_run_requests();
-                        let may_be_overtaken = is_late && has_used_the_main_port;
-                        return (if may_be_overtaken { Standing::Overdue } else { Standing::Pilot }, false);
+                        let is_too_late = is_late && has_used_the_main_port || is_being_sealed && is_shut;
+                        return (if is_too_late { Standing::Overdue } else { Standing::Pilot }, false);
                     }
                 }
             }
@@ -146,9 +158,19 @@ impl<S> Connection<S> {
                     && Guard::MainPortWaits.holds();
                 let one_may_begin = !wait.is_past_pilots
                     && (moves.pilots.is_any_overdue(caller, now) || moves.pilots.is_any_late(caller));
-                if is_behind_stopovers && (one_may_begin || moves.stopovers.is_any_here(caller)) {
+                let mut stops = moves.stopovers.successors(caller.source, now);
+                // The last call of a stopover here may have been sent on as a pilot.
+                let is_one_open = moves.stopovers.is_any_here(caller)
+                    || stops.contains(&myself) && moves.pilots.is_any_open(caller);
+                stops.retain(|at| {
+                    (sources.contains_key(at) || moves.may_have_anothers_pilot(caller.source, *at, now))
+                        && Guard::EarlierSuccessorsAreAsked.holds()
+                });
+                stops.extend((one_may_begin || is_one_open).then_some(myself));
+                if is_behind_stopovers && !stops.is_empty() {
                     let number = *wait.asked_here.get_or_insert(moves.barriers.next_number());
-                    if !moves.barriers.has_passed(caller, moves.myself, number, now) {
+                    stops.retain(|at| !moves.barriers.has_passed(caller, *at, number, now));
+                    if !stops.is_empty() {
                         return (Standing::Behind, false);
                     }
                 }
@@ -254,8 +276,10 @@ impl<S> Connection<S> {
             is_parsed && (!self.is_readable || self.is_ending) || self.is_shut() || self.is_refusing();
         let is_waiting = self.arrival.wait.as_ref().is_some_and(|wait| wait.asked.is_some());
         let may_get_more = self.stopovers_end(now).is_some() && Guard::StopoverEndsWithAMap.holds();
+        let holds_every_barrier = self.is_stopping_over() && !self.is_shut();
         self.arrival.barriers.retain_mut(|(barrier, last)| {
-            let has_started_all = has_started_all && !(barrier.is_for_stopovers && may_get_more);
+            let awaits_a_map = may_get_more && (barrier.is_for_stopovers || holds_every_barrier);
+            let has_started_all = has_started_all && !awaits_a_map;
             if last.is_none() && (has_started_all || barrier.skips_waiters && is_waiting) {
                 let Some(tag) = self.last_run else { return false };
                 *last = Some(tag);

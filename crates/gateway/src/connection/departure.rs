@@ -57,8 +57,8 @@ pub(super) enum State {
     Piloting,
     /// Its pilot has ended. Requests run, until the client has loaded a map.
     Following,
-    /// Part of its pipeline may have run, and the rest can't.
-    Refusing,
+    /// Since then. Part of its pipeline may have run, and the rest can't.
+    Refusing(Time),
     Sealed,
 }
 
@@ -128,6 +128,10 @@ impl Departure {
         (self.state, self.is_a_stream, self.delivered_at) = (State::Draining(now), false, None);
     }
 
+    pub fn is_refusing(&self) -> bool {
+        matches!(self.state, State::Refusing(_))
+    }
+
     /// Whether a map that its client loads now names another gateway.
     pub fn has_another_map(&self) -> bool {
         self.lifted_at.is_none() && (self.order.to.is_some() || self.state == State::Sealed)
@@ -181,7 +185,7 @@ impl<S: Socket> Connection<S> {
             // The rest of a pipeline must not run ahead of the part that was sent away.
             let end = (self.last_read + self.pauses.closing_silence()).min(lifted_at + STREAM_AFTER);
             departure.is_redirected |= departure.order.stage == Stage::CutOff && self.deferred.is_some();
-            let is_turned_away = departure.is_redirected || departure.state == State::Refusing;
+            let is_turned_away = departure.is_redirected || departure.is_refusing();
             let is_answered = self.has_no_backlog() && !self.is_readable && !self.holds_redirects();
             if !is_turned_away || end <= now && is_answered {
                 if self.follows_redirects() && !self.library.is_pooled {
@@ -211,14 +215,14 @@ impl<S: Socket> Connection<S> {
                 State::Draining(now)
             }
             State::Piloting if stage == Stage::CutOff && self.has_no_backlog() => State::Sealed,
-            State::Piloting if stage == Stage::CutOff => State::Refusing,
+            State::Piloting if stage == Stage::CutOff => State::Refusing(now),
             state => state,
         };
         let alarm = self.seal_at_pipelines_end(&mut departure, now);
         if let State::Draining(since) = departure.state {
             departure.keeps_all_replies = now < since + ALL_KEPT_FOR;
             if stage == Stage::CutOff {
-                departure.state = State::Refusing;
+                departure.state = State::Refusing(now);
             }
         }
         if departure.state == State::Sealed
@@ -273,9 +277,16 @@ impl<S: Socket> Connection<S> {
             State::Piloting | State::Following if self.is_loading_a_map(departure) && !self.is_ending => {
                 return None;
             }
-            State::Refusing if self.is_loading_a_map(departure) && self.may_be_a_stream() => Duration::ZERO,
+            // A stream never falls silent, and would be refused for as long as the seal lasts.
+            State::Refusing(since)
+                if self.may_be_a_stream()
+                    && (self.is_loading_a_map(departure)
+                        || now >= since + self.longest_refusal_of_a_stream()) =>
+            {
+                Duration::ZERO
+            }
             State::Piloting | State::Following => self.pauses.closing_silence().max(HAS_FOLLOWED),
-            State::Refusing => self.pauses.closing_silence().max(LONGEST_QUIET),
+            State::Refusing(_) => self.pauses.closing_silence().max(LONGEST_QUIET),
         };
         if self.is_readable && !self.is_ending || !self.has_no_backlog() {
             return None;
@@ -291,7 +302,7 @@ impl<S: Socket> Connection<S> {
             } else if let Some(silence) = self.socket.silence().ok().filter(|silence| *silence < needed) {
                 self.found_empty_at = Time::ZERO;
                 return Some(now + needed - silence);
-            } else if departure.state == State::Refusing
+            } else if departure.is_refusing()
                 && let end = self.end_of_pipeline(due, now)
                 && end > now
             {
@@ -393,7 +404,7 @@ impl<S> Connection<S> {
     /// No more of its requests can start.
     pub(super) fn is_shut(&self) -> bool {
         self.departure.as_ref().is_some_and(|departure| {
-            matches!(departure.state, State::Refusing | State::Sealed) && !self.may_send_a_pilot(departure)
+            matches!(departure.state, State::Refusing(_) | State::Sealed) && !self.may_send_a_pilot(departure)
         })
     }
 

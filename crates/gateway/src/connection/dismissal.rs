@@ -86,8 +86,7 @@ impl<S: Socket> Connection<S> {
             let quiet_at =
                 if has_caught_up { self.last_arrival.max(since) + LONGEST_QUIET } else { Time::MAX };
             let longest = match self.pauses.show_a_stream() {
-                // Its library writes a pipeline in one go, so a hand-over would cut it this soon too.
-                true if has_caught_up && self.is_its_clients_only() => STREAM_AFTER + TO_SHORT_SEND,
+                true if has_caught_up => self.longest_refusal_of_a_stream(),
                 true => LONGEST_STREAM,
                 false => LONGEST_PIPELINE,
             };
@@ -104,6 +103,11 @@ impl<S: Socket> Connection<S> {
         let end = since.max(self.last_written) + LONGEST_DISMISSAL;
         self.has_left |= end <= now;
         (end > now).then_some(end)
+    }
+
+    /// For one that the gateway has caught up with. A library that writes a pipeline in one go is cut as soon as in a drain.
+    pub(super) fn longest_refusal_of_a_stream(&self) -> Duration {
+        if self.is_its_clients_only() { STREAM_AFTER + TO_SHORT_SEND } else { LONGEST_STREAM }
     }
 
     fn end_dismissed(&mut self) {

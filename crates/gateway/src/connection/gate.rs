@@ -63,8 +63,7 @@ impl<S> Connection<S> {
             return self.gate_scan(request);
         }
         let may_wait = |this: &Self| now < this.end_of_wait(since);
-        let is_being_sealed = self.departure.as_ref().is_some_and(|it| it.order.is_seal);
-        match if is_being_sealed { Standing::Clear } else { self.standing(request, backend, now) } {
+        match self.standing(request, backend, now) {
             Standing::Pilot => {
                 if !matches!(self.welcome, Welcome::Resident) {
                     self.welcome = Welcome::Guest(now);
@@ -200,7 +199,7 @@ impl<S> Connection<S> {
                 backend.metrics().cluster_down += 1;
                 Gate::SendAway(Bytes::from_static(TOO_LATE))
             }
-            State::Refusing => {
+            State::Refusing(_) => {
                 backend.metrics().cluster_down += 1;
                 Gate::Refuse
             }

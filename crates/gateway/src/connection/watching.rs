@@ -166,7 +166,7 @@ impl<S: Socket> Connection<S> {
             departure.order.detour = departure.order.to;
         }
         // Only its watch kept it from being sealed in time, and it may never fall silent.
-        if departure.state == State::Refusing && can_be_cut {
+        if departure.is_refusing() && can_be_cut {
             departure.state = State::Sealed;
             self.replies.release_refusal();
         }

@@ -436,7 +436,10 @@ impl Moves {
             }
             Message::Barrier { .. } if self.is_divided => {}
             Message::Barrier { caller, number, skips_waiters } => {
-                self.barriers.raise(caller, from, number, skips_waiters, now);
+                // A successor may not have heard yet that the client belongs there.
+                let is_its_next = self.home(caller.source) == Some(from)
+                    && self.stopovers.senders(caller.source, from, now).next().is_some();
+                self.barriers.raise(caller, from, number, skips_waiters && !is_its_next, now);
             }
             Message::Passed { caller, number } => self.barriers.note_passed(caller, from, number),
             Message::Pilot { caller, number, digests, is_sure, series, is_late } => {
@@ -522,9 +525,11 @@ impl Moves {
                 let choice = ranking.choose(client);
                 *due = now + INTRODUCE_EVERY;
                 if self.is_a_hosts && !self.is_handing_over && choice.gateway.is_some_and(|it| it != from) {
-                    let nodes = choice.nodes().into_iter().chain([from]);
+                    // The client may ask the gateway that it came from for its next map.
+                    let senders = self.stopovers.senders(client, from, now);
+                    let nodes = BTreeSet::from_iter(choice.nodes().into_iter().chain([from]).chain(senders));
                     let makes_no_stopovers = !self.may_stop_over.contains(&client);
-                    nodes.for_each(|to| {
+                    nodes.into_iter().for_each(|to| {
                         send(
                             to,
                             Message::Introduction {

@@ -66,6 +66,12 @@ impl Predecessors {
         };
     }
 
+    /// Whether that gateway has itself said that it has the client, lately enough for that to be heeded.
+    pub fn has_introduced(&self, client: Source, at: SocketAddr, now: Time) -> bool {
+        let heard = self.introduced.get(&client).and_then(|known| known.get(&at));
+        heard.is_some_and(|(tie, at)| *tie != Tie::Done && now < *at + HEEDED_FOR)
+    }
+
     pub fn may_have_ioredis(&self, client: Source, at: SocketAddr, now: Time) -> bool {
         let heard = self.introduced.get(&client).and_then(|known| known.get(&at));
         !(heard.is_some_and(|(_, at)| now < *at + LASTS) && self.without_stopovers.contains(&(client, at)))

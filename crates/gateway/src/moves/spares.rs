@@ -11,6 +11,7 @@ use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ebb_protocol::Time;
+use ebb_protocol::guard::Guard;
 
 use super::predecessors::LASTS;
 use super::{Moves, Tie};
@@ -51,7 +52,7 @@ impl Cohorts {
 
 impl Moves {
     /// ioredis, which `stops_over`, is shown only those that it may be using.
-    pub(crate) fn spares(
+    pub fn spares(
         &self,
         client: Source,
         stops_over: bool,
@@ -61,14 +62,33 @@ impl Moves {
         let mut spares = self.predecessors(client, now);
         let origins = self.origins_of_stopovers(client, is_at_the_unlisted_port, now);
         if stops_over && !origins.is_empty() {
-            spares.retain(|it, _| {
+            // The client may still have calls at any gateway of a move that this one overlaps.
+            let successors = self.stopovers.successors(client, now);
+            let serves_one = |at, tie| {
+                tie != Tie::Done
+                    && (self.predecessors.has_introduced(client, at, now) || successors.contains(&at))
+                    && self.predecessors.may_have_ioredis(client, at, now)
+                    && Guard::MapsNameEveryOrigin.holds()
+            };
+            spares.retain(|it, tie| {
                 origins.iter().any(|&(caller, origin)| origin == *it || self.barriers.is_open(caller, *it))
+                    || serves_one(*it, *tie)
             });
         } else if stops_over {
             spares
                 .retain(|at, tie| *tie != Tie::Done && self.predecessors.may_have_ioredis(client, *at, now));
         }
         Vec::from_iter(spares.into_keys())
+    }
+
+    /// The gateways whose unlisted ports ioredis may be using, even if they have since lost their rank.
+    pub fn stopover_gateways(&self, client: Source, now: Time) -> Vec<SocketAddr> {
+        let (mut gateways, ties) = (self.stopovers.successors(client, now), self.predecessors(client, now));
+        gateways.retain(|to| {
+            self.stopovers.origins(client, *to, now).next().is_some()
+                || ties.get(to).is_some_and(|tie| *tie != Tie::Done) && self.home(client) != Some(*to)
+        });
+        Vec::from_iter(gateways)
     }
 
     /// Due when ioredis has made a connection for its calls.

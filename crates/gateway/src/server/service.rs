@@ -238,7 +238,7 @@ impl Server for Front<'_> {
         }
         let (spares, successors) = contacts.post.moves(|moves, now| {
             let spares = moves.spares(viewer.source, viewer.stops_over, viewer.is_at_the_unlisted_port, now);
-            (spares, moves.stopovers.gateways(viewer.source, now))
+            (spares, moves.stopover_gateways(viewer.source, now))
         });
         let mut topology = map.topology(viewer, &spares);
         if viewer.stops_over {

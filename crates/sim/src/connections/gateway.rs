@@ -72,6 +72,13 @@ impl Gateway {
         self.moves.borrow_mut().set_ranking(ranking(mapped), [OLD, NEW].map(address).into(), now);
     }
 
+    /// The same among so many gateways. The earlier ones have left the maps, and the later ones are next.
+    pub fn hear_of_one_among(&self, count: usize, mapped: usize, now: Time) {
+        let candidate = |it| Candidate { is_leaving: it != mapped, ..ranking(it).candidates[0] };
+        let ranking = Ranking { candidates: (mapped..count).map(candidate).collect(), endpoint: None };
+        self.moves.borrow_mut().set_ranking(ranking, (0..count).map(address).collect(), now);
+    }
+
     /// The same, because the coordinators have placed it there. Its hash still names the old one.
     pub fn hear_of_a_place(&self, mapped: usize, now: Time) {
         let member = |number| MemberId(number as u32);
@@ -202,9 +209,14 @@ impl Gateway {
     }
 
     pub fn census(&mut self, plan: &Plan, now: Time) -> Census {
+        self.census_for(NEW, plan, now)
+    }
+
+    /// `mapped` is the gateway that its map now names.
+    pub fn census_for(&mut self, mapped: usize, plan: &Plan, now: Time) -> Census {
         let mut census = Census::default();
         self.clients.retain_mut(|(source, connection, _)| {
-            census.count(plan, *source, connection, || ranking(NEW).choose(*source), now);
+            census.count(plan, *source, connection, || ranking(mapped).choose(*source), now);
             !connection.has_departed(now)
         });
         census

@@ -30,12 +30,28 @@ impl Line {
     pub fn open(
         gateways: &mut [Gateway],
         to: usize,
+        who: (IpAddr, &str, bool),
+        path: Path,
+        now: Time,
+    ) -> Self {
+        Self::open_at(
+            &mut gateways[to.min(NEW)],
+            (to == STOPOVER).then_some(SidePort::UNLISTED),
+            who,
+            path,
+            now,
+        )
+    }
+
+    pub fn open_at(
+        gateway: &mut Gateway,
+        side_port: Option<SidePort>,
         (source, library, takes_notices): (IpAddr, &str, bool),
         path: Path,
         now: Time,
     ) -> Self {
         let (socket, far_end) = wire::connect(path);
-        gateways[to.min(NEW)].accept(source, (to == STOPOVER).then_some(SidePort::UNLISTED), far_end, now);
+        gateway.accept(source, side_port, far_end, now);
         let mut line = Self { socket, input: Vec::new(), awaited: VecDeque::new(), heard_at: now };
         let greeting: [(&[&str], _); 3] = [
             (&["HELLO", "3", "AUTH", "default", "secret"], None),

@@ -4,6 +4,7 @@
 //! which stalls at times. The first gateway hands its clients over, and is switched off as soon as it is sealed.
 //! Or it only drops out of the maps, and those clients move that load one.
 
+pub mod chains;
 mod client;
 #[cfg(test)]
 mod doubts;

@@ -19,3 +19,18 @@ fn a_call_that_is_sent_again_late_runs_in_its_order_or_not_at_all() {
             .unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
     });
 }
+
+#[test]
+fn hand_overs_that_overlap_double_and_reorder_nothing_and_refuse_nobody_for_good() {
+    (0..200).into_par_iter().for_each(|seed| {
+        ebb_sim::connections::chains::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    });
+}
+
+#[test]
+#[ignore = "expected to fail: see journal/overlapping-hand-overs.md"]
+fn an_old_map_or_a_sealed_successor_reorders_nothing() {
+    for seed in [927, 1201, 1600, 2080] {
+        ebb_sim::connections::chains::run(seed).unwrap_or_else(|broken| panic!("seed {seed}: {broken}"));
+    }
+}
