@@ -17,6 +17,25 @@ SEED=51 TIMEOUT=1800 EBB_BIN=$PWD/target/debug/ebb regressions/run generators/pr
 A cluster on 10 hosts goes back and forth between 5 and 10 members, through 29 scenes in a seeded order. Its 78 clients use every host's gateway, the endpoint and two local gateways, with TLS and without.
 Its home is an ext4 image, so a power cut drops what wasn't synced, which no kill does. Most writes append a unique item to a key. The last value then shows their order, and the judge needs no search.
 
+### The audit on the way to 0.6.1
+
+These are first runs on a release build of 8a41cc67, three stories at a time, at load averages of 130 to 260 on 32 cores. No check or story was changed. **Neither passed.** Neither lost a write, gave a wrong answer, or refused a transaction for a watch that nobody had lost.
+
+| Seed | Requests | Volumes destroyed | Result |
+|---|---|---|---|
+| 7915 | 2,564,630 | 287 | 58 of 60 held. `only-a-delay` broke for 21 of 9,855 refusals, and `paused-copies` in 1 case of 4 |
+| 31366 | | | We stopped it for lack of time, with about two thirds of its stories judged, and not `main`. `only-a-delay` broke for 8 refusals |
+
+| Seed, story | What the record showed | Outcome |
+|---|---|---|
+| 7915, `hand-overs` | 6 reads met [a fence that outlasted its time](bugs/fence-on-a-read-outlasts-its-time.md) | Fixed |
+| 7915, `resume` | [A paused move crept](bugs/paused-move-creeps-at-a-restart.md) as every pod was deleted | Open |
+| 7915, `main` | A gateway was frozen for 6 s, and closed a redis-py's connection. Its next 15 equal `INCR`s got `UNCERTAIN`, within 0.1 s | [The manual](../docs/client-details.md#when-redis-py-or-go-redis-gives-up-a-connection) has this refusal, but the audit knows no such cause |
+| 31366, `hand-overs` | A read timed out at the old gateway in a hand-over. Equal reads were refused at the next for 3.2 s | By all signs it was redirected, and raised a fence. The audit looks for the `MOVED`, which its client never read |
+| 7915, only `hand-overs`, after the fix | 3 of 893 refusals. Two came 3.1 s after the first refusal, but the audit counted from an equal call on a connection that was already closed. One came 4.07 s after it, where two equal calls had been redirected, and each raises the fence anew | The audit miscounts |
+
+So `only-a-delay` will often break until it knows the last three causes. Each would excuse more than it does today, and so needs a second reader.
+
 ### The last check of 0.6.0
 
 Another model that wrote none of the product listed [this release's promises](#the-promises-that-060-added), and took the play from 44 checks to 72. These are all its whole runs, on debug builds, at load averages
