@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::admin::{Blockage, Hindrance};
-use ebb_protocol::capacity::{LOG_RESERVE_BYTES, Limit, Purpose};
+use ebb_protocol::capacity::{DiskSpace, LOG_RESERVE_BYTES, Limit, Purpose, Replaced};
 use ebb_protocol::control::{Order, Room};
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
@@ -121,9 +121,12 @@ impl Rooms {
         let takes_writes = |shard: &ShardId| view.situation(*shard).replica(id).is_some();
         for shard in shards.iter().copied().filter(takes_writes) {
             self.shards.entry(shard).or_insert(Room::Little);
-            // A stand-in has only a log, so it needs no room to compact the shard.
-            let to_compact = if view.situation(shard).has_files(id) { view.known(shard).bytes } else { 0 };
-            if !can_fail_over && disk.is_some_and(|disk| disk.refuses_writes_to(to_compact)) {
+            // A stand-in's log needs no compaction. Only a copy frees it, so it leaves room for one that is under way.
+            let kept_free = |disk: DiskSpace| match view.situation(shard).has_files(id) {
+                true => view.known(shard).bytes,
+                false => disk.usage.reserved,
+            };
+            if !can_fail_over && disk.is_some_and(|disk| disk.refuses_writes_to(kept_free(disk))) {
                 self.refuse(Cause::Disk, id, (shard, Room::None));
             }
         }
@@ -153,14 +156,15 @@ impl Rooms {
         (to, shard): (MemberId, ShardId),
         inflow: (u64, u64),
     ) -> bool {
-        let Some(disk) = view.roster.members[&to].disk else { return false };
+        let Some(mut disk) = view.roster.members[&to].disk else { return false };
         let situation = view.situation(shard);
         let (bytes, purpose) = (situation.known.bytes, Purpose::of(situation.record));
         let held = *holdings.0.entry(to).or_insert_with(|| Self::held_by(view, to).map(|(_, it)| it).sum());
         let added = if situation.has_files(to) { 0 } else { bytes };
-        let not_yet_reserved = inflow.1.saturating_sub(disk.usage.reserved);
+        let log = situation.known.holders.get(&to).map_or(0, |it| it.backlog_bytes);
+        disk.usage.reserved = disk.usage.reserved.max(inflow.1);
         held + inflow.0 + added <= self.volume_limit(view.map.members[&to].spec.capacity_bytes, purpose)
-            && not_yet_reserved + bytes <= disk.room_for_copy(bytes, purpose)
+            && disk.takes_copy(bytes, purpose, Replaced { files: bytes - added, log })
     }
 
     pub fn blocked_writes(&self, view: View) -> Vec<Blockage> {

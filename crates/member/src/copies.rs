@@ -9,8 +9,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ebb_net::{Channel, FrameReader, FrameWriter, Gate, Handshake, Socket, Stream};
-use ebb_protocol::capacity::Purpose;
+use ebb_protocol::capacity::{Purpose, Uncounted};
 use ebb_protocol::copy::{CopyFailure, DiskUse, FilesWanted};
+use ebb_protocol::store::Store;
 use ebb_protocol::waits::Waits;
 use ebb_protocol::{MemberId, ShardId, Time};
 use ebb_replication::{CopyRequest, CopyStream, Verdict};
@@ -150,7 +151,8 @@ async fn fetch(
 
     let (limiter, _open) = limiters.open(Direction::In, is_paced);
     let (purpose, space, gate) = (request.purpose, member.space.clone(), gate.reversed());
-    let mut limits = Limits { shard, from, purpose, space, reservation: None, limiter, gate };
+    let log_bytes = member.node.borrow().store().usage(shard).backlog_bytes;
+    let mut limits = Limits { shard, from, purpose, log_bytes, space, reservation: None, limiter, gate };
     let import = member.feed().store_mut().import(shard);
     let work = move |stream: &mut Blocking| {
         import.receive(stream, &mut limits).map(|copy| (copy, limits.reservation))
@@ -165,6 +167,8 @@ struct Limits {
     shard: ShardId,
     from: MemberId,
     purpose: Purpose,
+    /// The size of the log that the copy replaces.
+    log_bytes: u64,
     space: Arc<Space>,
     reservation: Option<Reservation>,
     limiter: Limiter,
@@ -173,8 +177,9 @@ struct Limits {
 
 impl Admission for Limits {
     fn reserve(&mut self, bytes: u64, arrived: u64) -> io::Result<()> {
+        let uncounted = Uncounted { arrived, log: self.log_bytes };
         self.reservation =
-            Some(self.space.reserve(self.shard, bytes, arrived, self.purpose).map_err(io::Error::other)?);
+            Some(self.space.reserve(self.shard, bytes, uncounted, self.purpose).map_err(io::Error::other)?);
         Ok(())
     }
 

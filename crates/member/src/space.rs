@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ebb_protocol::ShardId;
-use ebb_protocol::capacity::{Account, DiskSpace, LOG_RESERVE_BYTES, Purpose, Shortage};
+use ebb_protocol::capacity::{Account, DiskSpace, LOG_RESERVE_BYTES, Purpose, Shortage, Uncounted};
 use ebb_protocol::launch::MemberLaunch;
 use ebb_storage::{Claims, Owner, SpaceMeter};
 
@@ -104,13 +104,13 @@ impl Space {
         self: &Arc<Self>,
         shard: ShardId,
         bytes: u64,
-        arrived: u64,
+        uncounted: Uncounted,
         purpose: Purpose,
     ) -> Result<Reservation, Shortage> {
         let reservation =
             Reservation { space: self.clone(), copy: self.next_copy.fetch_add(1, Ordering::Relaxed) };
         let publish = |usage| self.meter.publish(self.owner, usage);
-        let reserved = self.account().reserve(reservation.copy, (shard, bytes), arrived, purpose, publish);
+        let reserved = self.account().reserve(reservation.copy, (shard, bytes), uncounted, purpose, publish);
         reserved.map(|()| reservation)
     }
 }

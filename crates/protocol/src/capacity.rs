@@ -22,6 +22,8 @@ pub const LOG_RESERVE_BYTES: u64 = 128 << 20;
 const LOG_ROOM_PARTS: u64 = 16;
 /// What a member's log may take under writes however little room there is: three whole segments, and their mirrors.
 pub const LEAST_LOG_BYTES: u64 = 48 << 20;
+/// Left free by a copy that gives room back, as it is by a compaction.
+const FREE_BESIDE_A_COPY: u64 = LOG_RESERVE_BYTES / 4;
 /// What a member's logs may keep for backups however little room there is.
 const LEAST_KEPT_BYTES: u64 = 8 << 20;
 
@@ -65,6 +67,21 @@ impl Purpose {
             Purpose::Repair => Limit::Repair,
         }
     }
+}
+
+/// What a copy's receiver has of the shard, and gives up once the copy is in.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Replaced {
+    pub files: u64,
+    pub log: u64,
+}
+
+/// What a copy's receiver has of the shard that isn't counted as data.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Uncounted {
+    /// The bytes that an earlier attempt has brought.
+    pub arrived: u64,
+    pub log: u64,
 }
 
 /// What one member, or all those on a disk, take up.
@@ -174,6 +191,19 @@ impl DiskSpace {
     pub fn room_for_copy(&self, shard_bytes: u64, purpose: Purpose) -> u64 {
         self.with_shard(shard_bytes).room(purpose.limit())
     }
+
+    /// Whether a copy may begin. A repair is also judged by the disk as it will be afterwards, or a stand-in's log would
+    /// keep out the only thing that frees it. Until it is in, such a copy borrows the room that is kept for a compaction.
+    pub fn takes_copy(&self, bytes: u64, purpose: Purpose, Replaced { files, log }: Replaced) -> bool {
+        let (mut afterwards, replaced) = (*self, files.saturating_add(log));
+        afterwards.usage.data = self.usage.data.saturating_sub(files);
+        afterwards.free = self.free.saturating_add(replaced);
+        let pays_off = bytes <= replaced || bytes <= afterwards.room_for_copy(bytes, purpose);
+        // Writes leave room for only one large shard.
+        let can_borrow = self.usage.reserved <= LOG_RESERVE_BYTES / 2
+            && bytes.saturating_add(self.usage.reserved + FREE_BESIDE_A_COPY) <= self.free;
+        bytes <= self.room_for_copy(bytes, purpose) || purpose == Purpose::Repair && pays_off && can_borrow
+    }
 }
 
 /// What an agent says of the file system that holds its volumes.
@@ -244,14 +274,14 @@ impl Account {
     /// `publish` shows this member's usage to the others on its disk, and then measures the disk. In that order, two
     /// members that race can't both take the last of the room. After a refusal, the caller publishes again.
     ///
-    /// A copy that is resumed reserves its whole size again. What has `arrived` of it is on the disk, but isn't data yet.
+    /// A copy that is resumed reserves its whole size again. What has arrived of it is on the disk, but isn't data yet.
     ///
     /// Only the leader, which knows how full the shard's other holders are, holds a repair to `volumeSize`.
     pub fn reserve(
         &mut self,
         copy: u64,
         (shard, bytes): (ShardId, u64),
-        arrived: u64,
+        Uncounted { arrived, log }: Uncounted,
         purpose: Purpose,
         publish: impl FnOnce(Usage) -> DiskSpace,
     ) -> Result<(), Shortage> {
@@ -264,14 +294,15 @@ impl Account {
         disk.usage.reserved = disk.usage.reserved.saturating_sub(bytes);
         disk.free = disk.free.saturating_add(arrived);
         // The copy takes the place of whatever is held of the shard.
-        let afterwards = usage.data.saturating_add(usage.reserved) - self.held.get(&shard).unwrap_or(&0);
+        let files = self.held.get(&shard).copied().unwrap_or(0);
+        let afterwards = usage.data.saturating_add(usage.reserved) - files;
         let shortage = if bytes == 0 {
             return Ok(());
         } else if purpose == Purpose::Move
             && self.volume_size.is_some_and(|it| afterwards > Limit::Move.of(it))
         {
             Shortage::Volume
-        } else if bytes > disk.room_for_copy(bytes, purpose) {
+        } else if !disk.takes_copy(bytes, purpose, Replaced { files, log }) {
             Shortage::Disk
         } else {
             return Ok(());
@@ -402,7 +433,9 @@ mod tests {
         let mut account = Account::default();
         account.set_volume_size(1000);
         let reserve = |account: &mut Account, copy: u16| {
-            account.reserve(copy.into(), (ShardId(copy), 400), 0, Purpose::Move, |usage| disk(1 << 30, usage))
+            account.reserve(copy.into(), (ShardId(copy), 400), Uncounted::default(), Purpose::Move, |usage| {
+                disk(1 << 30, usage)
+            })
         };
         assert_eq!(
             [1, 2, 3].map(|copy| reserve(&mut account, copy)),
@@ -420,7 +453,10 @@ mod tests {
         account.set_volume_size(1000);
         account.set_held([(ShardId(1), 700)]);
         assert_eq!(
-            account.reserve(1, (ShardId(1), 700), 0, Purpose::Move, |usage| disk(1 << 30, usage)),
+            account.reserve(1, (ShardId(1), 700), Uncounted::default(), Purpose::Move, |usage| disk(
+                1 << 30,
+                usage
+            )),
             Ok(())
         );
     }
@@ -430,17 +466,45 @@ mod tests {
         let reserve = |bytes, purpose| {
             let others = Usage { data: 700, reserved: 100, largest_shard: 200 };
             let publish = |own| disk(500, [own, others].into_iter().sum());
-            Account::default().reserve(1, (ShardId(1), bytes), 0, purpose, publish)
+            Account::default().reserve(1, (ShardId(1), bytes), Uncounted::default(), purpose, publish)
         };
         assert_eq!([50, 51].map(|bytes| reserve(bytes, Purpose::Move)), [Ok(()), Err(Shortage::Disk)]);
         assert_eq!([150, 151].map(|bytes| reserve(bytes, Purpose::Repair)), [Ok(()), Err(Shortage::Disk)]);
     }
 
     #[test]
+    fn a_repair_may_borrow_room_if_what_it_replaces_pays_that_back() {
+        const MIB: u64 = 1 << 20;
+        // The shard has 100 MiB.
+        let takes = |purpose, [free, reserved, files, log]: [u64; 4]| {
+            let mut account = Account::default();
+            account.set_held([(ShardId(1), files * MIB)]);
+            let others = Usage { data: 200 * MIB, reserved: reserved * MIB, largest_shard: 0 };
+            let publish = |own| DiskSpace { free: free * MIB, ..disk(0, [own, others].into_iter().sum()) };
+            let uncounted = Uncounted { arrived: 0, log: log * MIB };
+            account.reserve(1, (ShardId(1), 100 * MIB), uncounted, purpose, publish).is_ok()
+        };
+        for taken in [[132, 0, 0, 100], [132, 0, 100, 0], [300, 0, 0, 50], [196, 64, 0, 100]] {
+            assert!(takes(Purpose::Repair, taken) && !takes(Purpose::Move, taken), "{taken:?}");
+        }
+        for refused in
+            [[131, 0, 0, 900], [132, 0, 0, 99], [300, 0, 0, 40], [195, 64, 0, 100], [300, 65, 0, 100]]
+        {
+            assert!(!takes(Purpose::Repair, refused), "{refused:?}");
+        }
+    }
+
+    #[test]
     fn a_copy_that_is_resumed_needs_the_same_room_as_at_its_start() {
         let reserve = |free: u64, arrived| {
             let publish = |own| disk(free - arrived, own);
-            Account::default().reserve(1, (ShardId(1), 850), arrived, Purpose::Move, publish)
+            Account::default().reserve(
+                1,
+                (ShardId(1), 850),
+                Uncounted { arrived, log: 0 },
+                Purpose::Move,
+                publish,
+            )
         };
         for arrived in [0, 800, 850] {
             assert_eq!([reserve(1850, arrived), reserve(1849, arrived)], [Ok(()), Err(Shortage::Disk)]);

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ebb_protocol::admin::Standing;
+use ebb_protocol::capacity::Purpose;
 use ebb_protocol::map::CopyOrder;
 use ebb_protocol::{COPIES, MemberId, ShardId};
 
@@ -129,7 +130,8 @@ impl Situation<'_> {
             // Once its files are in, the log that made the copy urgent may be gone.
             let has_installed = self.known.holders.get(&replica.member).is_some_and(|it| it.has_installed);
             let keep_going = self.is_ordered(replica.member) && (self.live_copies() <= 1 || has_installed);
-            if !targets.contains(&replica.member) && (keep_going || is_needed) {
+            let is_cramped = !home_can_help && self.is_cramped(replica.member);
+            if !targets.contains(&replica.member) && (keep_going || is_needed || is_cramped) {
                 targets.push(replica.member);
             }
         }
@@ -138,7 +140,19 @@ impl Situation<'_> {
         }
         // It gains nothing by taking the primary's holes for its own.
         targets.retain(|member| !self.is_best_left(*member));
+        // No epoch would take such a learner, and it needs what room is left to free itself.
+        targets.retain(|member| {
+            self.replica(*member).is_some() || !self.roster.is(*member, |it| it.is_out_of_disk)
+        });
         targets
+    }
+
+    /// Whether no plan would give the stand-in this shard, for want of room. Its log goes on growing, so the copy that
+    /// replaces the log has to begin while there is still room for both.
+    fn is_cramped(&self, stand_in: MemberId) -> bool {
+        let (bytes, disk) = (self.known.bytes, self.roster.get(stand_in).and_then(|it| it.disk));
+        self.may_be_filled(stand_in)
+            && disk.is_some_and(|disk| bytes >= disk.room_for_copy(bytes, Purpose::Repair))
     }
 
     /// No new copy goes to a leaver, though it may take the log that it missed.

@@ -124,7 +124,7 @@ impl Space {
             let usage = [own, rest.usage].into_iter().sum();
             DiskSpace { usage, free: rest.free.saturating_sub(own.data), ..rest }
         };
-        account.reserve(copy, shard, 0, purpose, publish)
+        account.reserve(copy, shard, Default::default(), purpose, publish)
     }
 
     fn check(&self, disk: usize) {
