@@ -6,7 +6,7 @@ use std::time::Duration;
 use ebb_protocol::control::{OVERDUE, Obstacle};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::map::{Epoch, Forced, Proposal, Replica};
-use ebb_protocol::{COPIES, MemberId};
+use ebb_protocol::{COPIES, EpochNumber, MemberId};
 
 use crate::command::ShardStep;
 use crate::knowledge::Fault;
@@ -93,6 +93,14 @@ impl Situation<'_> {
         self.record.proposed.is_some()
             && !excused
             && self.now >= attempt.since + patience + delay * ROUND_TRIPS
+    }
+
+    /// The proposed primary, if this member's word that it has stalled in that epoch means that it has no room for the log.
+    /// A follower says so for no other reason, but a primary does.
+    pub fn turned_away_by(&self, member: MemberId, number: EpochNumber) -> Option<MemberId> {
+        let epoch = &self.record.proposed.as_ref().filter(|it| it.epoch.number == number)?.epoch;
+        let lacks_room = member != epoch.primary || !self.roster.is(member, Presence::has_room_for_logs);
+        (lacks_room && self.roster.has_stayed(epoch.replica(member)?)).then_some(epoch.primary)
     }
 
     /// Records that a replica has become full, or has stopped being so, with no epoch change.

@@ -190,7 +190,7 @@ pub enum ShardNews {
     /// The proposed epoch can't be prepared as things stand. The primary keeps trying.
     Stuck(Obstacle),
     /// A replica of the proposed or active epoch hasn't answered or synced for too long. It can be the
-    /// primary itself.
+    /// primary itself. A proposed replica also says this of itself if it has no room for the log.
     Stalled(MemberId),
     /// The target of a copy order is full and keeps up with the log, durably.
     Filled { member: MemberId, boot: BootId },

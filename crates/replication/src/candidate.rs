@@ -70,6 +70,8 @@ pub(crate) struct Candidate {
     /// This member may lack more than the last primary had under way.
     is_rebuilding: bool,
     pause: Option<Pause>,
+    /// When it first and last had no room for what it fetched, since it last had some.
+    turned_away: Option<(Time, Time)>,
     /// When it started, or its rebuild last got further.
     advanced: Time,
     asked: Time,
@@ -95,6 +97,7 @@ impl Candidate {
             fetching: None,
             is_rebuilding: false,
             pause: None,
+            turned_away: None,
             advanced: local.now,
             asked: local.now,
         };
@@ -137,7 +140,10 @@ impl Candidate {
                     self.term.shard,
                     entries.iter().map(|it| it.size()).sum(),
                     Taker::OverdueFollower,
-                ) => {}
+                ) =>
+            {
+                self.turned_away = Some((self.turned_away.map_or(local.now, |(first, _)| first), local.now));
+            }
             Answer::Fetched { previous, entries } if self.source == Some(from) => {
                 let before = local.log(self.term.shard).last();
                 let is_adopted = local.adopt(self.term, previous, &entries);
@@ -148,7 +154,7 @@ impl Candidate {
                 }
                 self.fetched = if is_adopted { previous.index + entries.len() as u64 } else { 0 };
                 self.is_unfit |= !is_adopted && self.differing.contains(&from);
-                self.fetching = None;
+                (self.fetching, self.turned_away) = (None, None);
                 if self.is_rebuilding && local.log(self.term.shard).last() != before {
                     (self.advanced, local.rebuilds.advanced) = (local.now, local.now);
                     self.pause = Some(Pause::ForSync(local.store.pending_sync()));
@@ -289,6 +295,7 @@ impl Candidate {
     }
 
     pub fn tick<S: Store, R>(&mut self, local: &mut Local<S, R>) {
+        self.turned_away.take_if(|(_, last)| local.since(*last) > timing::SILENCE);
         let is_lost = self.fetching.take_if(|since| local.since(*since) > timing::RESEND).is_some();
         if let Some(source) = self.source.filter(|_| is_lost) {
             self.testimonies.remove(&source);
@@ -305,6 +312,9 @@ impl Candidate {
     pub fn trouble<S: Store, R>(&self, local: &Local<S, R>) -> Option<ShardNews> {
         if !local.is_full(self.term.shard) || self.is_unfit {
             return Some(ShardNews::Stuck(Obstacle::PrimaryUnfit));
+        }
+        if self.turned_away.is_some_and(|(first, last)| last - first >= timing::LONGEST_BRAKE) {
+            return Some(ShardNews::Stalled(local.me));
         }
         let silent = Vec::from_iter(self.silent());
         let is_recent = local.since(self.advanced) < timing::SILENCE;

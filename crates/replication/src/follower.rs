@@ -1,6 +1,7 @@
 //! A replica or learner taking a primary's log.
 //!
 //! A follower whose disk is short of room turns values away, as if they had been lost, and the primary sends them again.
+//! A proposed epoch holds reads until its followers have them, so one that can't take them asks to be left out.
 
 use ebb_protocol::guard::Guard;
 use ebb_protocol::log::{Entry, EntryId, LogShape, Position};
@@ -29,6 +30,8 @@ pub(crate) struct Follower {
     ack: Ack,
     owes_ack: bool,
     brake: Brake,
+    /// The last entries were overdue, and still didn't fit.
+    pub is_out_of_room: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -44,7 +47,16 @@ enum Brake {
 impl Follower {
     pub fn new(term: Term, primary: MemberId) -> Self {
         let (ack, brake) = Default::default();
-        Self { term, primary, matched: 0, syncing: (0, false), ack, owes_ack: false, brake }
+        Self {
+            term,
+            primary,
+            matched: 0,
+            syncing: (0, false),
+            ack,
+            owes_ack: false,
+            brake,
+            is_out_of_room: false,
+        }
     }
 
     /// Deletions queue behind what is turned away, so nothing waits for long if it fits at all.
@@ -60,6 +72,7 @@ impl Follower {
         };
         let has_room = local.store.has_room(self.term.shard, entries.iter().map(Entry::size).sum(), taker)
             || !entries.iter().any(is_bulk);
+        self.is_out_of_room = !has_room && taker == Taker::OverdueFollower;
         self.brake = match (self.brake, has_room, taker) {
             (Brake::On(_), true, Taker::OverdueFollower) => Brake::Yields(local.now + timing::RESEND),
             (Brake::Yields(_), true, Taker::OverdueFollower) | (Brake::On(_), false, _) => self.brake,

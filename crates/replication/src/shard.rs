@@ -724,6 +724,9 @@ impl<O: Operation> Shard<O> {
             }
             Role::Candidate(candidate) => of_role.extend(candidate.trouble(local)),
             Role::Leader(leader) => leader.news(local, &mut of_role),
+            Role::Follower(follower) if follower.is_out_of_room && self.record.proposed.is_some() => {
+                of_role.push(ShardNews::Stalled(local.me))
+            }
             Role::Bystander | Role::Follower(_) => {}
         }
         let term = |epoch| Term { shard: self.id, epoch };
