@@ -140,10 +140,10 @@ impl Situation<'_> {
         }
         // It gains nothing by taking the primary's holes for its own.
         targets.retain(|member| !self.is_best_left(*member));
-        // No epoch would take such a learner, and it needs what room is left to free itself.
-        targets.retain(|member| {
-            self.replica(*member).is_some() || !self.roster.is(*member, |it| it.is_out_of_disk)
-        });
+        // While others stand in, no epoch would take such a learner, and it needs what room is left to free itself.
+        let is_spared =
+            |it: MemberId| self.replica(it).is_none() && self.roster.is(it, |it| it.is_out_of_disk);
+        targets.retain(|member| !(self.is_writable() && is_spared(*member)));
         targets
     }
 

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use ebb_protocol::admin::Standing;
-use ebb_protocol::control::{
-    HEARTBEAT_INTERVAL, HUNG_DISK, Heartbeat, Order, Registration, Report, ShardNews,
-};
+use ebb_protocol::control::{HEARTBEAT_INTERVAL, Heartbeat, Order, Registration, Report, ShardNews};
 use ebb_protocol::guard::Guard;
 use ebb_protocol::{MemberId, ShardId, Time, lineage};
 
@@ -13,7 +11,7 @@ use super::Director;
 use crate::command::{Start, Step};
 use crate::facts::Facts;
 use crate::health::Health;
-use crate::knowledge::{Fault, Holder};
+use crate::knowledge::Holder;
 use crate::roster::{Liveness, Roster, Session};
 use crate::sparing::Sparing;
 use crate::{Action, ClusterMap, SessionId, health};
@@ -78,16 +76,6 @@ impl Director {
                 self.facts.health.note_unreachable(self.facts.now, &self.facts.roster, member, members);
             }
             Report::Pong(pong) => self.pings.on_pong(member, session, pong),
-            // Reads wait for the proposal, so a replica that has no room for its log is given no more time.
-            Report::Shard { shard, epoch, news: ShardNews::Stalled(late) }
-                if late == member
-                    && self.exists(shard)
-                    && let Some(of) = self.facts.view(map).situation(shard).turned_away_by(member, epoch) =>
-            {
-                let until = self.facts.now + HUNG_DISK;
-                self.facts.known_mut(shard).note_fault(member, Fault::Stalled { of }, until);
-                self.dirty.insert(shard);
-            }
             // All other news is repeated.
             Report::Shard { shard, epoch, news }
                 if (self.facts.roster.is_up(member) || matches!(news, ShardNews::Installed { .. }))

@@ -154,6 +154,12 @@ impl Director {
         news: ShardNews,
     ) {
         let (now, record) = (self.facts.now, &map.shard(shard).record);
+        // Reads wait for the proposal, so a replica that has no room for its log is given no more time.
+        if news == ShardNews::Stalled(from)
+            && let Some(of) = self.facts.view(map).situation(shard).turned_away_by(from, number)
+        {
+            return self.facts.known_mut(shard).note_fault(from, Fault::Stalled { of }, now + HUNG_DISK);
+        }
         let leads = |epoch: &&Epoch| {
             let is_that_process =
                 epoch.replica(from).is_some_and(|replica| self.facts.roster.has_stayed(replica));
