@@ -13,6 +13,7 @@ use ebb_protocol::{COPIES, MemberId, ShardId};
 
 use crate::facts::View;
 use crate::roster::Presence;
+use crate::situation::Situation;
 use crate::wording::{blockage, list_members};
 use crate::{Action, SessionId};
 
@@ -82,8 +83,19 @@ impl Rooms {
         // A disk that fills is failed over like a dead one, which serves clients better while others have room.
         let live = || view.roster.members.iter().filter(|(_, presence)| presence.is_up());
         let roomy = live().filter(|(_, it)| !it.is_leaving() && !has_full_disk(it));
-        let can_fail_over = roomy.map(|(_, it)| it.zone).collect::<BTreeSet<_>>().len() >= COPIES;
+        let zones_without = |member: Option<MemberId>| {
+            BTreeSet::from_iter(roomy.clone().filter(|(id, _)| Some(**id) != member).map(|(_, it)| it.zone))
+                .len()
+        };
+        let (can_fail_over, mut is_needed) = (zones_without(None) >= COPIES, BTreeMap::new());
         live().for_each(|(&id, _)| rooms.review_member(view, id, can_fail_over));
+        for situation in view.unfinished.iter().map(|shard| view.situation(*shard)) {
+            for id in situation.replicas().iter().filter(|it| !it.full).map(|it| it.member) {
+                if *is_needed.entry(id).or_insert_with(|| zones_without(Some(id)) < COPIES) {
+                    rooms.review_stand_in(situation, id);
+                }
+            }
+        }
 
         let mut changed = Vec::new();
         for (&id, presence) in &view.roster.members {
@@ -134,6 +146,18 @@ impl Rooms {
             refused_by_volume(&sizes, volume_size, self.totals).filter(|(shard, _)| takes_writes(shard))
         {
             self.refuse(Cause::Volume, id, refused);
+        }
+    }
+
+    /// Only a copy frees a stand-in's log, so the log must leave room for one. Garbage may be half of what that would send.
+    /// A shorter log is left to grow, since the shard may never fit and its absent holder may soon be back.
+    fn review_stand_in(&mut self, situation: Situation, id: MemberId) {
+        let (shard, bytes) = (situation.record.id, situation.known.bytes);
+        let log = situation.known.holders.get(&id).map_or(0, |it| it.backlog_bytes);
+        let is_short =
+            |it: &Presence| it.is_up() && it.disk.is_some_and(|disk| disk.refuses_writes_to(bytes));
+        if log >= bytes / 2 && situation.roster.is(id, is_short) {
+            self.refuse(Cause::Disk, id, (shard, Room::None));
         }
     }
 

@@ -1,9 +1,10 @@
 //! Another program has taken most of one member's disk.
 
-use ebb_protocol::ShardId;
+use ebb_protocol::admin::Hindrance;
 use ebb_protocol::capacity::DiskSpace;
 use ebb_protocol::control::{Heartbeat, ReplicaSize, Report};
 use ebb_protocol::store::{Store, Taker};
+use ebb_protocol::{MemberId, ShardId};
 
 use crate::support::{Cluster, MIB, millis, seconds};
 
@@ -34,24 +35,36 @@ fn reads_go_on_beside_a_follower_that_has_no_room_for_what_it_missed_and_it_retu
     assert!(cluster.is_whole());
 }
 
+/// One shard's only possible stand-in, 3 s after it has reported its log. Sizes are in MiB.
+fn with_a_stand_in(shard: u64, log: u64, free: u64) -> (Cluster, MemberId) {
+    let mut cluster = Cluster::new(&[2, 1, 1], 1, shard * MIB);
+    let mut zone = cluster.in_zone('a');
+    zone.sort_by_key(|it| cluster.bytes_on(&[*it].into()));
+    let (stand_in, free) = (zone[0], free * MIB);
+    cluster.member(stand_in).disk_free_bytes = free;
+    cluster.kill(zone[1]);
+    cluster.run_until(Cluster::is_writable);
+    let size = ReplicaSize { shard: ShardId(0), depth: 0, bytes: 0, backlog_bytes: log * MIB };
+    let disk = DiskSpace { id: stand_in.0, size: free, free, ..DiskSpace::default() };
+    cluster
+        .report(stand_in, Report::Heartbeat(Heartbeat { sizes: vec![size], disk, ..Heartbeat::default() }));
+    cluster.run_for(seconds(3));
+    (cluster, stand_in)
+}
+
 #[test]
 fn a_stand_in_whose_log_has_filled_its_disk_is_given_the_copy_that_frees_it() {
-    for (log_mib, free_mib, is_repaired) in [(20, 120, true), (5, 120, false), (20, 40, false)] {
-        let mut cluster = Cluster::new(&[2, 1, 1], 1, 10 * MIB);
-        let mut zone = cluster.in_zone('a');
-        zone.sort_by_key(|it| cluster.bytes_on(&[*it].into()));
-        let (stand_in, free) = (zone[0], free_mib * MIB);
-        cluster.member(stand_in).disk_free_bytes = free;
-        cluster.kill(zone[1]);
-        cluster.run_until(Cluster::is_writable);
-        let size = ReplicaSize { shard: ShardId(0), depth: 0, bytes: 0, backlog_bytes: log_mib * MIB };
-        let disk = DiskSpace { id: stand_in.0, size: free, free, ..DiskSpace::default() };
-        cluster.report(
-            stand_in,
-            Report::Heartbeat(Heartbeat { sizes: vec![size], disk, ..Heartbeat::default() }),
-        );
-        cluster.run_for(seconds(3));
-        assert_eq!(cluster.bytes_on(&[stand_in].into()) > 0, is_repaired, "{log_mib} {free_mib}");
+    for (log, free, is_repaired) in [(20, 120, true), (5, 120, false), (20, 40, false)] {
+        let (cluster, stand_in) = with_a_stand_in(10, log, free);
+        assert_eq!(cluster.bytes_on(&[stand_in].into()) > 0, is_repaired, "{log} {free}");
+    }
+}
+
+#[test]
+fn a_stand_ins_long_log_leaves_room_for_the_copy_of_a_large_shard() {
+    for (log, free, is_refused) in [(600, 1000, true), (400, 1000, false), (600, 1300, false)] {
+        let blocked = with_a_stand_in(1000, log, free).0.observe().blocked;
+        assert_eq!(blocked.iter().any(|it| it.kind == Hindrance::Full), is_refused, "{log} {free}");
     }
 }
 
@@ -90,10 +103,14 @@ fn seconds_without_reads(
     behind.iter().for_each(|it| fill(&mut cluster, it));
     cluster.write_after(0, seconds(0));
     cluster.run_for(millis(after));
-    killed.iter().for_each(|it| cluster.kill(members[*it]));
-    if restarts {
-        cluster.run_for(millis(500));
-        killed.iter().for_each(|it| cluster.start(members[*it]));
+    if let [one] = killed {
+        cluster.kill(members[*one]);
+        if restarts {
+            cluster.run_for(millis(500));
+            cluster.start(members[*one]);
+        }
+    } else {
+        cluster.restart_all(millis(500));
     }
     full.iter().filter(|it| restarts || !killed.contains(it)).for_each(|it| fill(&mut cluster, it));
     (0..45).filter(|_| !cluster.answers_a_read()).count()
