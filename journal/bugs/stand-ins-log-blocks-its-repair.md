@@ -19,7 +19,14 @@ Every shard then answered `OOM`, and 23 of 32 stayed at two full replicas, for a
 
 Until it is in, such a copy borrows the room that is kept for a compaction. So it leaves 32 MiB free as a compaction does, and begins only while other copies have reserved at most 64 MiB.
 
-**Cost.** A stand-in that is short of room is filled at once, even for a member that is only restarting. A receiver of 0.6.0 still refuses such a copy.
+**Wrong guess.** We thought that an early copy would be enough. With two shards of 90 MB and copies capped at 8 MiB/s, the receiver still refused it in every run, since the source's files were mostly garbage.
+In one of them the log then took the room for the copy, and `OOM` lasted. So holders now give back a shard's garbage while its only possible stand-in is short of room.
+Once that log is half as large as the shard, writes that add data also leave 128 MiB and the shard's size free.
 
-**Tests.** `outage/stand_ins_log_blocks_its_own_repair`, `a_stand_in_whose_log_has_filled_its_disk_is_given_the_copy_that_frees_it` and `a_repair_may_borrow_room_if_what_it_replaces_pays_that_back`.
-The script also passed with two shards of 90 MB, and with `SET ... XX`, which a full shard doesn't refuse.
+**What is left.** Writes that add nothing aren't refused, so they can still outrun a slow copy and take its room. Nor can a disk that 0.6.0 has left with less than the shard and 32 MiB free take the copy. Both end with more disk, another member, or the absent one's return.
+
+**Cost.** A stand-in that is short of room is filled at once, even for a member that is only restarting, and `OOM` may come sooner by one shard's size. A receiver of 0.6.0 still refuses such a copy.
+
+**Tests.** `outage/stand_ins_log_blocks_its_own_repair`, `outage/stand_ins_log_leaves_no_room_for_a_large_shard`, `a_stand_ins_long_log_leaves_room_for_the_copy_of_a_large_shard`,
+`a_stand_in_whose_log_has_filled_its_disk_is_given_the_copy_that_frees_it` and `a_repair_may_borrow_room_if_what_it_replaces_pays_that_back`.
+The first script also passed with `SET ... XX`, which a full shard doesn't refuse.

@@ -154,9 +154,14 @@ impl Rooms {
     fn review_stand_in(&mut self, situation: Situation, id: MemberId) {
         let (shard, bytes) = (situation.record.id, situation.known.bytes);
         let log = situation.known.holders.get(&id).map_or(0, |it| it.backlog_bytes);
-        let is_short =
-            |it: &Presence| it.is_up() && it.disk.is_some_and(|disk| disk.refuses_writes_to(bytes));
-        if log >= bytes / 2 && situation.roster.is(id, is_short) {
+        let Some(disk) = situation.roster.get(id).filter(|it| it.is_up()).and_then(|it| it.disk) else {
+            return;
+        };
+        // The source may have far more garbage than the primary, whose size this is.
+        if 2 * bytes > disk.room_for_copy(2 * bytes, Purpose::Repair) {
+            self.shards.entry(shard).or_insert(Room::Little);
+        }
+        if log >= bytes / 2 && disk.refuses_writes_to(bytes) {
             self.refuse(Cause::Disk, id, (shard, Room::None));
         }
     }
