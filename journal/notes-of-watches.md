@@ -105,7 +105,7 @@ A review called the second and third rows a choice, since taking the watch over 
 increments the key, and a third does so in a transaction. On a healthy cluster, 50 of 50 such transactions were refused, against none for nameless scripts today. So it would cost plain use its transactions, and a longer limit than 30 s would do the same for longer. Both stay.
 
 The first of the two cases with several faults shows on real processes, and is open (`lone_holder_that_missed_a_note_runs_exec`). To the holder that is left, it looks like the loss of two gateways with no watch at all. We weighed two fixes, and built neither.
-Needing two holders of each recent ranking refuses every first transaction for a minute after that loss, which `dead_hosts_stop_ordinary_transactions` forbids. Needing all three for a note lets one frozen gateway fail every `WATCH` until the map drops it. The second case [shows too](bugs/unnoted-watch-in-a-pipeline-runs-exec.md).
+Needing two holders of each recent ranking refuses every first transaction for a minute after that loss, which `dead_hosts_stop_ordinary_transactions` forbids. Needing all three for a note lets one frozen gateway fail every `WATCH` until the map drops it. The second case showed too, and [is fixed](bugs/unnoted-watch-in-a-pipeline-runs-exec.md).
 
 ### A third look
 

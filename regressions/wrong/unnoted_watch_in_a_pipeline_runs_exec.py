@@ -8,7 +8,6 @@ what has no reply, as ioredis would.
 The other client's acknowledged write must stand. With --control the two aren't frozen, and so have the note.
 """
 
-# Expected to fail: a watch that has no note is answered with OK if its transaction has already been sent.
 import re
 
 from harness import *

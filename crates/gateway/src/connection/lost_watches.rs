@@ -40,6 +40,8 @@ pub(super) struct Watching {
     /// The replies before this one are to watches that have ended.
     open_from: Tag,
     unspread: VecDeque<Unspread>,
+    /// One of the watches that have ended has failed since, so the transaction that waited for its note must abort.
+    has_ended_unnoted: bool,
     /// An empty reply that holds back that of a transaction whose only watches are taken over.
     taken_over: Option<Tag>,
     pub redirected: RedirectedWatches,
@@ -200,7 +202,7 @@ impl<S> Connection<S> {
         }
         self.watching.watcher.iter().for_each(|it| it.set_may_be_done_sending(!self.is_a_library()));
         let reply = self.replies.next_tag();
-        self.watching.open_from = reply;
+        (self.watching.open_from, self.watching.has_ended_unnoted) = (reply, false);
         self.watching.ended = Some(Ended { slots, transactions, reply, sent_at: None });
     }
 
@@ -209,16 +211,20 @@ impl<S> Connection<S> {
     }
 
     /// Answers each `WATCH` whose note is spread, and fails those that have waited too long. Only an error keeps a client from
-    /// relying on a watch that could be lost unnoticed. It comes too late for one whose transaction has been sent here.
+    /// relying on a watch that could be lost unnoticed. That holds even if its transaction has come, which the client may resend.
     fn review_unspread(&mut self, now: Time) {
         while let Some(&Unspread { tag, ref noted, fails_at, patient_until }) = self.watching.unspread.front()
         {
             if !noted.is_spread() {
                 let limit = if noted.has_failed_to_save() { fails_at } else { patient_until };
                 let Some(reply) = self.replies.ready(tag + 1).filter(|_| limit <= now) else { return };
-                if tag >= self.watching.open_from && !reply.starts_with(b"-") {
+                if !reply.starts_with(b"-") {
                     self.replies.replace(tag + 1, UNNOTED);
-                    self.session.fail_watch();
+                    if tag >= self.watching.open_from {
+                        self.session.fail_watch();
+                    } else {
+                        self.watching.has_ended_unnoted = true;
+                    }
                 }
             }
             self.watching.unspread.pop_front();
@@ -304,7 +310,7 @@ impl<S> Connection<S> {
         }
     }
 
-    /// Whether the other gateways have said what they know of the transaction's client.
+    /// Whether the other gateways have said what they know of the transaction's client, and have noted its watches or failed to.
     pub(super) fn has_inquired(
         &mut self,
         transaction: &Request,
@@ -316,9 +322,11 @@ impl<S> Connection<S> {
         let subject = (self.callers(backend.source()), slot_of(transaction));
         let may_switch = self.follows_redirects() && !self.current_library().is_pooled;
         self.watching.inquired[0].is_past_suspicion = self.watching.has_had_a_transaction() && !may_switch;
-        let (watcher, Watching { is_inherited, inquired, .. }) =
+        let (watcher, Watching { is_inherited, inquired, unspread, .. }) =
             (self.watching.watcher(), &mut self.watching);
-        *is_inherited || backend.moves(|moves, now| moves.has_inquired(subject, (inquired, &watcher), now))
+        let has_answers = *is_inherited
+            || backend.moves(|moves, now| moves.has_inquired(subject, (inquired, &watcher), now));
+        has_answers && (!transaction.is_watched() || unspread.iter().all(|it| it.noted.is_spread()))
     }
 
     /// Due once, just before the transaction would start. Returns the watches that it must take over, or its error.
@@ -342,6 +350,11 @@ impl<S> Connection<S> {
             let attempt = Attempt { callers, slot, connected_at, is_watched, may_write, digest };
             moves.check_for_lost_watches(&attempt, (cleared, inquired), now)
         });
+        if self.watching.has_ended_unnoted
+            && let Some(abort) = transaction.aborted_reply()
+        {
+            return Err(abort);
+        }
         verdict.map_err(|refusal| match refusal {
             // One that has watched here is no resend.
             Refusal::MayHaveRun(life) if !is_watched => {
