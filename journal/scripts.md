@@ -159,5 +159,5 @@ Plain strings are no slower. In three alternating runs each, a `SET` took 107 to
 
 - A script with no `KEYS` can use no key. The gateway could run it up to its first command to learn the slot, but it would
   then run clients' code in a process that serves all of a host's clusters.
-- A hand-over keeps order by keys, and sees only `KEYS`. Covering the rest would add a mark for the slot to every request.
+- A hand-over counts a script as using [its whole slot](bugs/hand-over-reorders-unnamed-keys-of-scripts.md), which refuses some calls needlessly.
 - `mlua` holds 8,000 values at once, so a call has about 7,900 arguments where Valkey's has 7,999.

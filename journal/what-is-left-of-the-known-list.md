@@ -63,7 +63,7 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 | They do when a gateway is isolated, or a frozen client wakes to a closed connection | To attempt. [Refusing would only put it off](fences.md#what-no-gateway-can-tell) | Read |
 | In a hand-over, equal writes swap replies after the fence, or a pipeline's end runs first after a minute | To attempt. [Both limits are chosen](fences.md#what-no-gateway-can-tell), and neither case has a failing script | Read |
 | Untested libraries' unawaited calls have no promised order in a hand-over | [Attempted](a-port-for-pilots.md#pilots-at-the-main-port) | Ran `unrecognized_ioredis_follows_late`, which passes. No other library was tried |
-| A hand-over reorders scripts on keys that `KEYS` doesn't name | [To attempt](bugs/hand-over-reorders-unnamed-keys-of-scripts.md) | Ran. It shows with redis-py and no fault |
+| A hand-over reorders scripts on keys that `KEYS` doesn't name | [Fixed](bugs/hand-over-reorders-unnamed-keys-of-scripts.md) | Ran. It showed with redis-py and no fault |
 | A client that loads a map on a timer overtakes its pilot | [Fixed](a-port-for-pilots.md) for ioredis before 0.6.1 | Ran `redirected_write_is_overtaken` and `equal_calls_swap_replies` |
 | A plain write that the network holds up runs after a later one | [Unfixable](bugs/frozen-gateway-runs-an-overtaken-write.md) | Read |
 | So does a nameless client's, in a freeze of under 5 s | [To attempt](bugs/brief-freeze-overtakes-a-nameless-write.md) | Ran. It shows |
@@ -73,7 +73,7 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 | It does after an orderly close, for a nameless client, after 30 s, or if it only reads | [Attempted](notes-of-watches.md#a-second-look). The stricter rule refused 50 of 50 plain transactions | Read |
 | It does after a neighbour's equal refusals, or a minute later from another address | To attempt. [Refusing was weighed](notes-of-watches.md#what-is-left), at a day of errors | Read |
 | It does if one holder misses the note, and alone outlives the others | [Attempted](notes-of-watches.md#a-third-look) | Ran `lone_holder_that_missed_a_note_runs_exec`, which fails |
-| It does if a pipeline is cut between the replies to `WATCH` and `EXEC` | [To attempt](bugs/unnoted-watch-in-a-pipeline-runs-exec.md) | Ran. It shows |
+| It does if a pipeline is cut between the replies to `WATCH` and `EXEC` | [Fixed](bugs/unnoted-watch-in-a-pipeline-runs-exec.md) | Ran. It showed |
 | valkey-glide, and a node-redis that stands still, repeat a scan's keys in a hand-over | [Attempted](what-a-move-leaves-behind.md#scans) | Read |
 | ioredis scans nothing, or reorders writes, after its idle connection has ended | [Unfixable](bugs/spare-node-strands-a-new-ioredis.md). It does so at Valkey too | Read |
 | `EXAT` keys expire early if every clock in reach is fast | [Unfixable](time-of-day.md#what-is-left) | Read |
@@ -108,6 +108,5 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 
 ## What to try first
 
-1. The scripts' unnamed keys, since that case takes no fault and a stock library.
-2. The pipeline's unnoted watch, and the conversion's code. Each has a small fix that needs no new message.
-3. The resend after a gateway's death. It is the likeliest wrong answer, and its fix needs a new format.
+1. The conversion's code. It has a small fix that needs no new message.
+2. The resend after a gateway's death. It is the likeliest wrong answer, and its fix needs a new format.

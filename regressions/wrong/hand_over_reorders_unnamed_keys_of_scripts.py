@@ -6,7 +6,6 @@ set a third to 1 and 2. Its thread stands still between routing the two, for as 
 The pipeline may be refused. With --control both scripts name the third key.
 """
 
-# Expected to fail: tickets order a client's requests by the keys that they name.
 import redis
 from streams import *
 

@@ -247,6 +247,11 @@ impl Request {
         self.calls().iter().flat_map(|call| call.command.keys()).chain(watched)
     }
 
+    /// A script may use any key of its slot, and not only those that it names.
+    pub fn has_a_script(&self) -> bool {
+        self.calls().iter().any(|call| matches!(call.command, Command::Script(_)))
+    }
+
     /// Redis lacks its command, so a library may not know its key, and send it to any primary.
     pub fn may_go_to_any_node(&self) -> bool {
         self.has_token() || self.calls().iter().any(|call| matches!(call.command, Command::DelIfEq(..)))

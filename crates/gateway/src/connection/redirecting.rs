@@ -92,7 +92,7 @@ impl<S> Connection<S> {
         let caller = self.caller(backend.source());
         let footprint = Footprint::of(request, caller.hash());
         let must_reload = self.current_library().resends_in_any_order && request.is_watch();
-        if footprint.keys.is_empty() || !Guard::RedirectsNeedTickets.holds() {
+        if footprint.named_keys().is_empty() || !Guard::RedirectsNeedTickets.holds() {
             return self.replies.push(moved(request.slot(), target.node, must_reload));
         }
         let is_heard = !self.closing.has_ended_its_stream();
@@ -110,7 +110,7 @@ impl<S> Connection<S> {
             target.node = SidePort::UNLISTED.at(target.gateway);
         }
         let held = Held {
-            tag: self.replies.reserve(size_of_val(&footprint.keys[..]), false),
+            tag: self.replies.reserve(size_of_val(footprint.named_keys()), false),
             slot: request.slot(),
             digest: digest(request),
             target,

@@ -158,6 +158,8 @@ pub struct Tickets {
     /// Each of these pairs something with a ticket's number. A void ticket has no keys here, and a running one no digest.
     by_digest: BTreeSet<(u64, u64)>,
     by_key: BTreeSet<(u64, u64)>,
+    /// By the groups of their slots, like [`Self::by_key`].
+    by_slot: BTreeSet<(u64, u64)>,
     void_by_digest: BTreeSet<(u64, u64)>,
     by_end: BTreeSet<(Time, u64)>,
     answers: BTreeMap<(SocketAddr, u64), (Vec<bool>, Time)>,
@@ -215,7 +217,7 @@ impl Tickets {
             let is_contested = has_forgotten || recent.conflicts(&request.footprint, caller, since);
             let is_void = is_contested && (may_be_scattered || !is_for_a_stopover)
                 || self
-                    .last_rivals(&request.footprint)
+                    .last_rivals(&request.footprint, caller)
                     .any(|it| it.origin != origin && (may_be_scattered || it.may_be_scattered));
             // Its request would be refused, and would renew the fence.
             let reach = Reach::Equal { digest: request.digest, is_at_a_stopover: false };
@@ -292,10 +294,20 @@ impl Tickets {
         self.fences.has((entrant.caller, entrant.reach()))
     }
 
-    /// For each key, the latest valid ticket whose order with that request matters.
-    fn last_rivals(&self, footprint: &Footprint) -> impl Iterator<Item = &Ticket> {
-        footprint.keys.iter().filter_map(|&key| {
-            let mut tickets = numbers(&self.by_key, key).rev().map(|it| &self.all[&it]);
+    /// For each key of that request, and then for its slot, the valid tickets that may share a key with it.
+    fn sharers(
+        &self,
+        footprint: &Footprint,
+        caller: u64,
+    ) -> impl Iterator<Item = impl DoubleEndedIterator<Item = u64>> {
+        let named = footprint.named_keys().iter().map(|&key| numbers(&self.by_key, key));
+        named.chain(footprint.slot_use().map(|slot| numbers(&self.by_slot, slot.rivals(caller))))
+    }
+
+    /// The latest of each of those whose order with that request matters.
+    fn last_rivals(&self, footprint: &Footprint, caller: u64) -> impl Iterator<Item = &Ticket> {
+        self.sharers(footprint, caller).filter_map(|sharers| {
+            let mut tickets = sharers.rev().map(|it| &self.all[&it]);
             tickets.find(|it| footprint.is_write || it.request.footprint.is_write)
         })
     }
@@ -334,8 +346,8 @@ impl Tickets {
             return Admission::Overtaken;
         }
         let mut ahead = BTreeSet::new();
-        for &key in &entrant.footprint.keys {
-            ahead.extend(numbers(&self.by_key, key).take_while(|it| own.is_none_or(|own| *it < own)));
+        for sharers in self.sharers(&entrant.footprint, entrant.caller) {
+            ahead.extend(sharers.take_while(|it| own.is_none_or(|own| *it < own)));
         }
         // Two connections to the old gateway had no order there either.
         ahead.retain(|it| {
@@ -431,7 +443,8 @@ impl Tickets {
 
     /// A read that runs counts towards the fences that equal ones have prepared.
     fn meet_terms(&mut self, entrant: &Entrant, now: Time) {
-        let Some(&key) = entrant.footprint.keys.first().filter(|_| !entrant.footprint.is_write) else {
+        let Some(&key) = entrant.footprint.named_keys().first().filter(|_| !entrant.footprint.is_write)
+        else {
             return;
         };
         for number in numbers(&self.by_key, key) {
@@ -444,13 +457,13 @@ impl Tickets {
         }
     }
 
-    /// A used ticket gives way to a later one of its connection. A pool's does so only if that one has all its rivals.
+    /// A used ticket gives way to a later one of its connection. A pool's or a script's does so only if that one has all its rivals.
     fn replace(&mut self, used: u64, later: u64) {
+        let [its, theirs] = [used, later].map(|it| &self.all[&it].request.footprint);
+        if (self.all[&used].may_be_split || its.has_a_script()) && !theirs.covers(its) {
+            return;
+        }
         if self.all[&used].may_be_split {
-            let [its, theirs] = [used, later].map(|it| &self.all[&it].request.footprint);
-            if !(theirs.is_write && its.keys == theirs.keys) {
-                return;
-            }
             let mut digests = BTreeSet::new();
             self.all.entry(used).and_modify(|it| {
                 digests = std::mem::take(&mut it.earlier);
@@ -574,7 +587,10 @@ impl Tickets {
             State::Awaited => set(&mut self.by_digest, (request.digest ^ caller, number), is_in),
             State::Running(_) => {}
         }
-        request.footprint.keys.iter().for_each(|key| set(&mut self.by_key, (*key, number), is_in));
+        request.footprint.named_keys().iter().for_each(|key| set(&mut self.by_key, (*key, number), is_in));
+        for group in request.footprint.slot_use().into_iter().flat_map(|slot| slot.groups(*caller)) {
+            set(&mut self.by_slot, (group, number), is_in);
+        }
     }
 }
 

@@ -20,8 +20,13 @@ struct Successor {
     may_be_scattered: bool,
 }
 
+/// A key that ends in `!` is named by a script.
 fn request(key: &'static str) -> Request {
-    Request::set(key.into(), "value".into())
+    if key.ends_with('!') {
+        Request::eval("return 1".into(), vec![key.into()], Vec::new())
+    } else {
+        Request::set(key.into(), "value".into())
+    }
 }
 
 fn footprint(key: &'static str) -> Footprint {
@@ -87,6 +92,36 @@ fn a_key_that_was_used_since_the_move_began_gets_no_valid_ticket() {
     assert_eq!([("before", 1), ("since", 2)].map(|set| it.admit(set, Way::Plain)), [Ticketed, Overtaken]);
     it.now += LONGEST_SILENCE;
     assert_eq!(it.admit(("since", 2), Way::Plain), Free);
+}
+
+/// Two requests, and whether they may share a key.
+const IN_SLOTS: [(&str, &str, bool); 5] = [
+    ("{a}1!", "{a}2!", true),
+    ("{a}1!", "{a}2", true),
+    ("{a}1", "{a}2!", true),
+    ("{a}1", "{a}2", false),
+    ("{a}1!", "{b}2!", false),
+];
+
+#[test]
+fn a_script_has_used_every_key_of_its_slot() {
+    for (redirected, later, are_rivals) in IN_SLOTS {
+        let mut it = Successor::new();
+        it.tickets.recent.note(&request(later), CALLER.hash(), it.now);
+        assert_eq!(it.issue(1, false, &[(redirected, 1)]), [!are_rivals], "{redirected} and {later}");
+    }
+}
+
+#[test]
+fn a_script_keeps_its_order_with_every_ticket_of_its_slot() {
+    for (redirected, later, are_rivals) in IN_SLOTS {
+        let mut it = Successor::new();
+        assert_eq!(it.issue(1, false, &[(redirected, 1)]), [true]);
+        assert_eq!(it.admit((later, 2), Way::Plain), if are_rivals { Wait } else { Free });
+        it.now += AWAITED_FOR;
+        assert_eq!(it.admit((later, 2), Way::Plain), Free);
+        assert_eq!(it.admit((redirected, 1), Way::Plain), if are_rivals { Overtaken } else { Ticketed });
+    }
 }
 
 #[test]
