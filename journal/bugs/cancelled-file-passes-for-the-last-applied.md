@@ -6,6 +6,8 @@
 
 **Cause.** A cancel [brings back the list of replaced specs](cancelled-file-lets-an-old-file-shrink.md), whose first is the one last applied. That list had been empty, so the cancelled file, which the scale had replaced, became its first.
 
-**Fix.** In place of an empty list, the operation keeps the spec that it found. The file is now refused, as one with a size that the cluster has had since.
+**Fix.** A change keeps the list as it begins, or the spec if the list is empty. The file is now carried out, or refused as one with a size that the cluster has had since.
 
-**Test.** `a_file_that_was_cancelled_with_a_later_scale_is_not_ignored_as_the_one_last_applied`, and that seed.
+**A wrong guess.** The first fix kept the list only when a file emptied it. Seed 1799621131 showed that a file which changes nothing empties it too, without joining the change.
+
+**Test.** `a_file_that_was_cancelled_with_other_requests_is_not_ignored_as_the_one_last_applied`, and those seeds.

@@ -31,3 +31,10 @@ The check took the database to be up whenever some member believed that it led. 
 At 4ab60a8b the check said that member 3 "commits entry 6 of shard 2 from epoch 1", in place of a later epoch's. It had committed nothing. It was given up while frozen, and on waking it appended the recovery's abandoned proposal to its old log, and then split. The check began the new shard at entry 0, and so judged the parent's old entries again, now that the log ended in the recovery's era.
 
 A new shard now begins where its parent had been judged to. Each of those entries was judged for both halves when it was committed, so none is left out. The seed then passes: member 3 gets a fresh copy before it leads the shard. `a_given_up_member_that_splits_as_it_wakes_commits_nothing_anew` keeps it. A restart still has a member's whole log judged again, so one at that moment could raise the same false alarm.
+
+## A hold that had run out before a lost store (1799620348, with `--limits`)
+
+The check said that a member went 0.4 s into its hold of 8 s. It had been drained for 45 s. The cluster was paused and its store lost, so the ledger named no leaver. One request then spared another drained member, and the next
+asked for it again, while the pause kept it excluded and empty. The check took that one for a new leaver, and began everyone's hold anew at its second record.
+
+A member that the database still shows as drained now counts as leaving already. The promise of one that was really taken back, and so is no longer drained, begins anew as before.

@@ -117,7 +117,7 @@ pub struct Requests {
     /// The specs that `ebb scale` has replaced, from the one last applied. A file may still hold any of them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub scaled_away: Vec<ClusterSpec>,
-    /// What `scaled_away` had until a file joined or began the latest operation. A cancel brings it back.
+    /// What `scaled_away` had before the latest operation, or else the spec of that time. A cancel brings it back.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub scaled_away_before: Vec<ClusterSpec>,
     /// The spec that the running operation started from. Set when a change is accepted, and cleared by

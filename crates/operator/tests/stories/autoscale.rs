@@ -239,13 +239,15 @@ fn a_file_with_a_new_size_is_carried_out_or_refused_and_its_old_size_never_comes
 }
 
 #[test]
-fn a_file_that_was_cancelled_with_a_later_scale_is_not_ignored_as_the_one_last_applied() {
-    let file = || apply(&format!("members: 12, {KEYS}"));
-    let mut model = Model::cluster(&format!("members: 9, {KEYS}"));
-    for request in [file(), scale(7), cancel()] {
-        model.ask(request);
+fn a_file_that_was_cancelled_with_other_requests_is_not_ignored_as_the_one_last_applied() {
+    let file = |members: u32| apply(&format!("members: {members}, {KEYS}"));
+    for requests in [vec![file(12), scale(7)], vec![scale(12), file(12), file(7)]] {
+        let mut model = Model::cluster(&format!("members: 9, {KEYS}"));
+        for request in requests.into_iter().chain([cancel()]) {
+            model.ask(request);
+        }
+        assert!(model.command(file(12), false).is_err() || size(&model) == 12);
     }
-    assert!(model.refused(file()).contains("members 9 -> 12"));
 }
 
 #[test]

@@ -239,7 +239,7 @@ impl Transaction<'_> {
         // A cancelled file's values would otherwise pass for ones that a scale has replaced.
         let mut left = ebb_plan::scaled_away_after(&snapshot.cluster, &admission.spec);
         let requests = &mut snapshot.cluster.requests;
-        requests.scaled_away = std::mem::take(&mut requests.scaled_away_before);
+        requests.scaled_away.clone_from(&requests.scaled_away_before);
         left.retain(|it| !requests.scaled_away.contains(it));
         requests.scaled_away.extend(left);
         if requests.scaled_away.iter().all(|it| ebb_plan::is_scaled_alike(it, &admission.spec)) {
@@ -360,19 +360,12 @@ impl Transaction<'_> {
         let (by, before) = (asker.by, (effect == Effect::Changed).then(|| origin.clone()));
         carry_rollback(cluster);
         let requests = &mut cluster.requests;
+        // A file that is cancelled has brought nobody up to date. With no scale since, the stored spec is the last applied.
         if requests.origin.is_none() {
-            requests.scaled_away_before.clear();
-        }
-        // Only a file empties the list, and a file that is cancelled has brought nobody up to date.
-        if requests.scaled_away.is_empty()
-            && requests.scaled_away_before.is_empty()
-            && what != PastChange::CANCEL
-            && let Some(stored) = self.objects().clusters.get(&cluster.metadata.name)
-        {
-            requests.scaled_away_before = match &stored.requests.scaled_away[..] {
-                // With no scale since, the stored spec is the one that was last applied.
-                [] => vec![stored.spec.clone()],
-                replaced => replaced.to_vec(),
+            requests.scaled_away_before = match self.objects().clusters.get(&cluster.metadata.name) {
+                None => Vec::new(),
+                Some(stored) if stored.requests.scaled_away.is_empty() => vec![stored.spec.clone()],
+                Some(stored) => stored.requests.scaled_away.clone(),
             };
         }
         cluster.requests.origin.get_or_insert(origin);

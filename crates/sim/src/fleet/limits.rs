@@ -213,13 +213,15 @@ impl Story {
         }
     }
 
-    /// Those that are marked, and those that a request which changes nothing would name.
+    /// Those that are marked or still drained, and those that a request which changes nothing would name.
     fn leavers(&self) -> BTreeSet<MemberId> {
         let (mut snapshot, seen) = (self.model.snapshot(), self.model.database.observe());
         snapshot.cluster.requests.adopted = false;
         let judged = ebb_plan::replace(&snapshot, seen.as_ref(), &BTreeSet::new(), self.model.now());
         let Ok(Admission { preview, .. }) = judged else { return self.model.members() };
-        let marked = snapshot.volumes.keys().copied().filter(|it| snapshot.stage(*it).is_some());
+        let is_drained = |id: &MemberId| self.model.database.member(*id).is_some_and(|it| it.drained);
+        let marked =
+            snapshot.volumes.keys().copied().filter(|it| snapshot.stage(*it).is_some() || is_drained(it));
         marked.chain(preview.leaving.iter().filter_map(|it| Some(split_member_name(&it.member)?.1))).collect()
     }
 
