@@ -241,6 +241,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Each test has loopback addresses of its own](test-addresses.md)
 - [Tests that were loosened or changed](loosened-tests.md)
 - [A second reading of the tests that changed for 0.6.1](second-reading-of-0.6.1.md)
+- [What is left of the known list](what-is-left-of-the-known-list.md)
 - [A newcomer's trial](a-newcomers-trial.md)
 - [Trying 0.6.0's conversion, creation, storage and headroom](trying-0.6.0-on-old-data.md)
 - [Trying 0.6.0's fixes for clients](trying-the-clients-fixes.md)
