@@ -37,8 +37,9 @@ pub fn read_server(url: &str, mut take: impl FnMut(Item) -> Result<()>) -> Resul
     let nodes = before.iter().map(|it| at(&first, &it.host, it.port));
     let mut others = BTreeSet::new();
     for node in nodes.chain(before.is_empty().then(|| first.clone())) {
-        let read = scan(&node, &mut take).and_then(|()| databases_in_use(&node));
-        others.extend(read.with_context(|| format!("cannot read from {}", node.addr()))?);
+        scan(&node, &mut take).with_context(|| format!("cannot read from {}", node.addr()))?;
+        // The source's user may lack the right to ask, which costs only a warning.
+        others.extend(databases_in_use(&node).unwrap_or_default());
     }
     ensure!(
         settled_primaries(&first)? == before,

@@ -6,9 +6,13 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{StatVfsMountFlags, statvfs};
 
 use crate::Programs;
+
+/// Members that share the disk need this much to go on freeing it.
+const ROOM_LEFT: u64 = 256 << 20;
 
 /// The path that a process's program had, if another file has it now. `link` is the process's `/proc/PID/exe`.
 pub fn replaced_path(link: &Path) -> Option<PathBuf> {
@@ -30,7 +34,7 @@ impl Programs {
         self.file(&self.first_hash().filter(|_| self.noted().is_none())?)
     }
 
-    /// Does nothing if the home already knows what to run.
+    /// Does nothing if the home already knows what to run, or if no program may run from its disk.
     pub fn keep_first(&self, program: &Path) -> Result<()> {
         let is_due = || self.noted().is_none() && self.first().is_none();
         if !is_due() {
@@ -38,7 +42,10 @@ impl Programs {
         }
         let keep = || -> Result<()> {
             let _turn = self.take_turn("fetching")?;
-            if is_due() {
+            let disk = statvfs(&self.0)?;
+            if is_due() && !disk.f_flag.contains(StatVfsMountFlags::NOEXEC) {
+                let has_room = disk.f_bavail * disk.f_frsize >= fs::metadata(program)?.len() + ROOM_LEFT;
+                ensure!(has_room, "the disk of {} is nearly full", self.0.display());
                 let (draft, hash) = self.draft(&fs::read(program)?)?;
                 self.keep(draft, &hash)?;
                 ebb_files::replace(&self.first_note(), hash.as_bytes())?;

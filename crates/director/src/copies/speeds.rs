@@ -28,6 +28,8 @@ pub(super) const FAR_QUICKER: f64 = 3.0;
 
 /// A receiver makes headway at this part of the median one's best speed. It is twice the throttle's lowest cap.
 const HEADWAY: f64 = 1.0 / 8.0;
+/// Copies at under twice the throttle's least rate slow no sound disk, however slow the others are.
+const LEAST_HEADWAY_BYTES_PER_SECOND: f64 = 4e6;
 
 #[derive(Clone, Copy, Default)]
 struct Meter {
@@ -182,7 +184,10 @@ impl Speeds {
         let others = self.receivers.iter().filter(|(other, it)| **other != member && it.best > 0.0);
         let usual = median(others.map(|(_, it)| it.best).collect());
         self.streams.keys().any(|(_, to)| *to == member)
-            && self.of_receiver(member).zip(usual).is_some_and(|(own, usual)| own >= usual * HEADWAY)
+            && self
+                .of_receiver(member)
+                .zip(usual)
+                .is_some_and(|(own, usual)| own >= LEAST_HEADWAY_BYTES_PER_SECOND.max(usual * HEADWAY))
     }
 
     /// What the member could take now, if it had copies enough.

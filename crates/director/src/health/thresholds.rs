@@ -64,13 +64,17 @@ pub(super) fn stands_out(own: Duration, usual: Duration, margin: Duration) -> bo
 
 /// Whether chance can't explain that some links have spent so much longer in stalls than others. Each side is its time
 /// and its number of links. The square root of a count of rare events has a standard deviation of a half, whatever their
-/// rate. The fewer the other links, the less sure their rate is too.
-pub(super) fn is_significant((own, links): (Duration, u32), (others, other_links): (Duration, u32)) -> bool {
+/// rate. The fewer the other links, the less sure their rate is too, unless the median member `confirms` it.
+pub(super) fn is_significant(
+    (own, links): (Duration, u32),
+    (others, other_links): (Duration, u32),
+    confirms: bool,
+) -> bool {
     let [own, others] = [own, others].map(|it| it.div_duration_f64(WAIT_STANDS_FOR));
     let ratio = if other_links > 0 { f64::from(links) / f64::from(other_links) } else { 0.0 };
     // Links that have had no stall yet may just have been lucky.
-    let expected = (others + 0.25) * ratio;
-    own.sqrt() - expected.sqrt() > DEVIATIONS_BEYOND_CHANCE / 2.0 * (1.0 + ratio).sqrt()
+    let (luck, doubt) = if confirms { (0.0, 1.0) } else { (0.25, (1.0 + ratio).sqrt()) };
+    own.sqrt() - ((others + luck) * ratio).sqrt() > DEVIATIONS_BEYOND_CHANCE / 2.0 * doubt
 }
 
 /// The lower of the two middle values.

@@ -78,6 +78,19 @@ fn two_lossy_members_of_five_are_sidelined() {
 }
 
 #[test]
+fn one_member_of_four_that_seldom_stalls_is_soon_sidelined() {
+    let took = |seed| {
+        let mut cluster = Cluster::empty(seed, Default::default()).create(&[1; 4], 64, MIB);
+        cluster.timing = Some(Timing::default());
+        cluster.run_for(seconds(2));
+        timing(&mut cluster).stalls = [(SLOW, 0.02)].into();
+        cluster.run_until(|it| !serves(it, SLOW))
+    };
+    let times = Vec::from_iter((0..9).map(took));
+    assert!(times.iter().sum::<Duration>() <= 9 * seconds(10), "{times:?}");
+}
+
+#[test]
 fn no_two_of_five_are_blamed_for_stalls_all_over_the_network() {
     for (seed, chance) in (1..=20).flat_map(|seed| [0.01, 0.03].map(|chance| (seed, chance))) {
         let mut cluster = Cluster::empty(seed, Default::default()).create(&[1; 5], 64, MIB);

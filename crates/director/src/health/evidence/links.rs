@@ -186,8 +186,12 @@ impl Evidence {
         troubles: &LinkTroubles,
         elsewhere: (Duration, u32),
     ) -> bool {
+        let usual = || median(troubles.values().map(|(trouble, links)| *trouble / *links).collect());
+        let stands_out = |(trouble, links): (Duration, u32)| {
+            trouble / links > usual().unwrap_or_default().mul_f64(LINKS_STAND_OUT_BY)
+        };
         self.least_round_trip(member) <= WAIT_MARGIN
-            && troubles.get(&member).is_some_and(|own| !is_significant(*own, elsewhere))
+            && troubles.get(&member).is_some_and(|own| !is_significant(*own, elsewhere, stands_out(*own)))
     }
 
     pub(super) fn link_troubles(&self) -> LinkTroubles {

@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
 pub(crate) use commands::{check_host_version, check_is_not_retired};
 use ebb_api::{
     ControllerRow, Daemon, DaemonReport, DaemonState, Host, OPERATOR_POD, RecordKey, Result, RolloutSummary,
-    Scope, Subject, Upgrade, UpgradeRow, UpgradeStage,
+    Scope, StepStage, Subject, Upgrade, UpgradeRow, UpgradeStage,
 };
 use ebb_protocol::{Time, guard::Guard};
 
@@ -206,7 +206,11 @@ impl Transaction<'_> {
             let rollout = objects.rollouts.get(upgrade.rollout.as_ref()?)?;
             let halt = rollout.halt.as_ref()?;
             let cluster = lookup::running_cluster(objects, &halt.cluster).ok()?;
-            upgrade.clusters.contains(&cluster.id).then(|| format!("{}: {}", halt.cluster, halt.reason))
+            // A cluster that is being restored is moved before its turn, and may have been in trouble before.
+            let awaits_its_turn =
+                objects.step_of(&halt.cluster).is_some_and(|(_, it)| it.stage == StepStage::Waiting);
+            (upgrade.clusters.contains(&cluster.id) && !awaits_its_turn)
+                .then(|| format!("{}: {}", halt.cluster, halt.reason))
         };
         let operator =
             || ebb_plan::gate::crash_loop(objects.pods.get(OPERATOR_POD)?, &upgrade.to, self.now.wall);
