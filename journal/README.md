@@ -174,6 +174,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Closing a connection that has written](closing-a-connection.md)
 - [Handing clients over, and sealing a gateway](hand-over.md). *Partly replaced by [Keeping a client's order when it changes its gateway](order-across-gateways.md)*
 - [Keeping a client's order when it changes its gateway](order-across-gateways.md)
+- [Hand-overs that overlap](overlapping-hand-overs.md)
 - [Moving clients by facts, not guesses](moving-clients-by-facts.md)
 - [Fences, for the moves that tickets can't prove](fences.md)
 - [A port for ioredis's pilots](a-port-for-pilots.md)

@@ -102,3 +102,16 @@ A model that wrote none of them read each, and accepted all.
 | The model keeps a member's pace over a restart | Too kind for a reboot. The director's 305 tests pass either way |
 | The storage's tests of a shared full disk | Stricter overall, but none asserts any more that a small write passes while a large one waits |
 | The rig's test of its cgroups | Their exact number is no longer pinned. Each is still checked |
+
+## The tests that changed with the work at the system's limits
+
+Models that wrote none of them read each.
+
+| Test | Verdict |
+|---|---|
+| The pace's tests of slow gateways and followers | **Less strict, with the rule that they stated.** Two are gone, since a member no longer tells those waits from others. A pace may take 13 heartbeats to return, where it had 4, and now must not return at once |
+| The wait of a bystander in `writes_at_the_limits` | **Looser.** After two seeds failed on a crowded machine, it left out the longest wait for a processor of any member, even one that wasn't involved. It should count only the key's replicas. Its check of failovers is stricter, but skipped in a shrink |
+| `shrink_doubles_an_odd_replica` | It guards nothing while it is marked as expected to fail. It runs out of its time on a crowded machine |
+| The seats of the deduplication | Eight more newcomers, which is the fix's stated cost, and otherwise stricter |
+| What a primary recalls of a forgotten session | As strict |
+| A reply that changes after its preview | One input is narrower, and a new test has the rest |

@@ -7,5 +7,6 @@
 **Cause.** The test of chance allowed for how few the other links are, for every suspect. Among four members only two links count as others, which doubled the bar.
 
 **Fix.** That allowance is only for a member that doesn't stand out from the median one too, which is the case that the earlier fix added. The member was then sidelined after 6 s.
+In the model, one that stalls in a fiftieth of its heartbeats is found in 10 to 29 s, and without the fix not in 200.
 
 **Tests.** `one_member_of_four_that_seldom_stalls_is_soon_sidelined`, and `one_lossy_member_of_four_is_found_late`.

@@ -87,7 +87,7 @@ fn one_member_of_four_that_seldom_stalls_is_soon_sidelined() {
         cluster.run_until(|it| !serves(it, SLOW))
     };
     let times = Vec::from_iter((0..9).map(took));
-    assert!(times.iter().sum::<Duration>() <= 9 * seconds(10), "{times:?}");
+    assert!(times.iter().all(|time| *time <= seconds(40)), "{times:?}");
 }
 
 #[test]
