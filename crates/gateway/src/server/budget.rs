@@ -305,13 +305,17 @@ impl Budget {
             return self.waiting.pop_front();
         }
         if self.turn.is_none() {
-            self.turn = self.next_turn(now, finisher);
+            self.turn = self.next_turn(now, &finisher);
         }
         let &Turn { client, service, .. } = self.turn.as_ref()?;
         if !self.has_a_running_turn(client) {
-            let is_last = self.take_last_turn(service);
-            self.turn = Some(Turn { client, service, since: now, is_last });
+            // A suspended turn passes to whoever can go on, since its holder's cluster may be down.
+            let others = self.waiting.iter().filter_map(|&client| Some((client, finisher(client)?)));
+            let taker = self.take_last_turn(std::iter::once((client, service)).chain(others));
+            let (client, service) = taker.unwrap_or((client, service));
+            self.turn = Some(Turn { client, service, since: now, is_last: taker.is_some() });
         }
+        let client = self.turn.as_ref()?.client;
         let place = self.waiting.iter().position(|key| *key == client && self.has_a_running_turn(client))?;
         self.waiting.remove(place)
     }
@@ -327,12 +331,19 @@ impl Budget {
         })
     }
 
-    /// A cluster that has its share under way frees memory by itself. With no room left, any other's requests do too.
-    fn take_last_turn(&self, service: ServiceId) -> bool {
-        let Common { room, under_way, has_a_last_turn, .. } = &*self.common;
-        !self.common.full_shares().contains_key(&service)
-            && (room.uncharged() > 0 || under_way.load(Relaxed) < self.limit / SHARES)
-            && !has_a_last_turn.swap(true, Relaxed)
+    /// For the first of these clients that may have it. A cluster that has its share under way frees memory by itself,
+    /// unless it is down. So with no room left, the others wait only once two clusters have theirs.
+    fn take_last_turn(
+        &self,
+        mut clients: impl Iterator<Item = (usize, ServiceId)>,
+    ) -> Option<(usize, ServiceId)> {
+        let Common { room, has_a_last_turn, .. } = &*self.common;
+        let full_shares = self.common.full_shares();
+        if has_a_last_turn.load(Relaxed) || room.uncharged() == 0 && full_shares.len() > 1 {
+            return None;
+        }
+        let taker = clients.find(|(_, service)| !full_shares.contains_key(service))?;
+        (!has_a_last_turn.swap(true, Relaxed)).then_some(taker)
     }
 }
 
@@ -399,6 +410,29 @@ mod tests {
         );
         [1, 2].into_iter().for_each(|client| budget.wait(client));
         assert_eq!(budget.next_reader(Time::ZERO, |client| Some(client as ServiceId)), Some(2));
+    }
+
+    /// Each client has its cluster's number. Clusters 1 and 3 have their requests under way in another loop.
+    #[test]
+    fn a_cluster_that_is_down_keeps_no_suspended_turn_from_another() {
+        let finisher = |client| Some(client as ServiceId);
+        let stuck = |total| Charge { total, under_way: 32 << 20, requests: 1 };
+        // The second leaves no room for replies.
+        for held in [400 << 20, 480 << 20] {
+            let mut budgets = Budget::shared(BUFFER_BYTES, || ());
+            let [mut one, mut other] = [(); 2].map(|()| budgets.next().unwrap());
+            other.recharge(1, Charge::default(), stuck(held));
+            one.wait(1);
+            assert_eq!(one.next_reader(Time::ZERO, finisher), None);
+            one.wait(2);
+            assert_eq!(one.next_reader(Time::ZERO, finisher), Some(2), "{} MiB", held >> 20);
+            assert_eq!([1, 2].map(|client| one.readable(client, stuck(32 << 20), 0)), [0, usize::MAX]);
+
+            one.end_turn(2);
+            one.wait(2);
+            other.recharge(3, Charge::default(), stuck((512 << 20) - held));
+            assert_eq!(one.next_reader(Time::ZERO, finisher), None, "the bound still holds");
+        }
     }
 
     /// Each client sends the largest request, a mebibyte at a time. The members answer only once nobody can be read.
