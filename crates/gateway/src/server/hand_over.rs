@@ -112,7 +112,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             let from = contacts.address;
             info!("hand-over at {from}: {purpose:?}");
             contacts.post.moves(|moves, now| moves.set_handing_over(purpose.is_some(), now));
-            contacts.set_leaving(asked.must_lose_its_clients());
+            contacts.set_leaving(purpose == Some(Purpose::Seal));
             (has_had_clients, given_scripts, scripts_due) = Default::default();
             current = purpose.map(|it| (it, HandOver::new(it, number(), from, started.elapsed())));
         }
