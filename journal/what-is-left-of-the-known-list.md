@@ -67,7 +67,7 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 | A client that loads a map on a timer overtakes its pilot | [Fixed](a-port-for-pilots.md) for ioredis before 0.6.1 | Ran `redirected_write_is_overtaken` and `equal_calls_swap_replies` |
 | A plain write that the network holds up runs after a later one | [Unfixable](bugs/frozen-gateway-runs-an-overtaken-write.md) | Read |
 | So does a nameless client's, in a freeze of under 5 s | [To attempt](bugs/brief-freeze-overtakes-a-nameless-write.md) | Ran. It shows |
-| A first `EXEC` lands after its resend got `UNCERTAIN` | [To attempt](bugs/partition-lets-a-refused-exec-land-later.md) | Ran. It shows if the first connection stays open |
+| A first `EXEC` lands after its resend got `UNCERTAIN` | [Fixed in part](bugs/partition-lets-a-refused-exec-land-later.md) | Ran. It showed if the first connection stays open |
 | `GETDEL` whose reply is lost has deleted a value that nobody gets | Unfixable without `ONCE`, since [the resend looks like a new call](bugs/resend-after-a-gateway-dies.md) | Read |
 | `EXEC` runs unwatched behind a proxy that keeps the old connection | [Unfixable](notes-of-watches.md#what-is-left) | Read |
 | It does after an orderly close, for a nameless client, after 30 s, or if it only reads | [Attempted](notes-of-watches.md#a-second-look). The stricter rule refused 50 of 50 plain transactions | Read |

@@ -7,11 +7,12 @@ That happened in five runs of five. An earlier form of the script, which sent it
 
 **Cause.** The maps drop a gateway 2 to 3 s into a freeze, and it counts itself as frozen only at 5 s. Barriers cover that gap, but nameless clients pass none.
 
-**Fixes to try.** Neither was built.
+**Fixes to try.** None was built.
 
 | Option | On paper |
 |---|---|
 | A gateway that wakes refuses a nameless client's write that has lain unread for longer than that client's limit of 1.8 s | It passes this script. It misses a write that arrives just before the thaw, or after it |
 | A nameless connection's first write passes a barrier, as a library's does | It closes the case. A nameless client may wait only 1.8 s, so after each machine's death such clients would get `UNCERTAIN not run` for up to 3 s |
+| A gateway dismisses its nameless connections after a freeze of 2 s, the soonest that the maps drop it | It closes the case too. But its pulse beats once a second, so a stall of 1 s could refuse and close every such connection, though no map had changed |
 
 **Test.** `brief_freeze_overtakes_a_nameless_write`, which is expected to fail.

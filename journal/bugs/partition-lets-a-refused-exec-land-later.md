@@ -1,17 +1,23 @@
-# A partition lets a refused `EXEC` land later (open)
+# A partition lets a refused `EXEC` land later (fixed in part)
 
 **Found by** a model's test of what [an earlier fix](resent-exec-lands-later.md) had left by reasoning.
 
-**How it shows.** A watcher's gateway is cut off just before its `EXEC`. The watcher resends the transaction at another gateway and gets `UNCERTAIN`, and its next write gets `OK`. The partition heals, TCP delivers the first try, and it runs.
+**How it showed.** A watcher's gateway is cut off just before its `EXEC`. The watcher resends the transaction at another gateway and gets `UNCERTAIN`, and its next write gets `OK`. The partition heals, TCP delivers the first try, and it runs.
 That happened in two runs of two, with a client on raw sockets that keeps its first connection open. If the client closes that connection, the first try didn't run, in two runs. Nor did it after a reset. No stock library has been seen to do this.
 
 **Cause,** from the code. The second gateway counts a silent gateway's watch as lost, and waits 3.5 s for any copy that is under way. But the silent gateway keeps the watch, and starts the transaction whenever that arrives.
 
-**Fixes to try.** Neither was built. The earlier entry says that no wait covers this, which is true, but a watched transaction can be made to abort.
+**Fix.** A gateway that finds itself cut off from the coordinators fails its open watches, so their transactions abort whenever they come. That takes it about 2 s, and the resend's error takes 3.5 s.
 
-| Option | On paper |
+| Option | Verdict |
 |---|---|
-| Before it answers, the second gateway has the shard's primary end that slot's watches | The first try then aborts whenever it comes. It needs a new message, and aborts the neighbours' watches too |
-| A gateway that has been out of touch with its holders fails its open watches | It needs no message, but misses a gateway that is silent only to the asker |
+| Before it answers, the second gateway has the shard's primary end that slot's watches | Not built. It would close every case, but needs a new message, and aborts the neighbours' watches too |
+| A gateway that has been cut off fails its open watches | Built. It needs no message |
 
-**Test.** `partition_lets_a_refused_exec_land_later`, which is expected to fail.
+We expected a first try that reaches the gateway just after the cut to land later all the same. It didn't, in one run with the fix and one without.
+
+**Cost.** A loss of the coordinators for 2 s aborts each open watch once, even if the shards still serve.
+
+**What is left,** by reasoning. A gateway that is silent only to the asker, and still hears the coordinators, keeps its watches.
+
+**Test.** `partition_lets_a_refused_exec_land_later`.
