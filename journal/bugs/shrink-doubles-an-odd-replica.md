@@ -25,7 +25,24 @@ forgets its former ones, so the leaver could no longer break the tie. A stalled 
 If the pair differs, the shard refuses requests until the former replica is back, and its writes then wait for that slow member. A primary of 0.6.0 reports a differing pair only once the stand-in has the files, so in an
 upgrade such a repair may wait for its restart.
 
-**What is left.** A replica that is down can't be asked, so its repair may still copy the odd one.
+**Two holes in the first fix,** found by a model's independent test of it. Both came from holding an odd copy back only while the tie-breaker was up and outside the epoch.
 
-**Tests.** `a_sidelined_replica_breaks_the_tie_before_a_copy_takes_its_place` in the director's model fails without the fix. `outage/shrink_doubles_an_odd_replica.py` ran out of time at a load of 120 to 200,
-with and without it. Given more time it passed with both, and nobody was sidelined, so real processes have not shown the fix yet.
+- After `ebb replace` of the odd member, two replicas were in no doubt, so the slow tie-breaker was spared again. The odd copy stood in for it and never became full. The shard stayed at two copies, removals waited, and
+  `ebb compare` never returned. Now no right replica is spared while an odd copy is held back. The comparison names the copy, and `ebb replace` of it ends the wait.
+- A restart of the tie-breaker, for only a second, made the odd copy full. Two then stood against one, and the next comparison stopped the shard. Now such a copy is held back while any right holder could lose its place:
+  one that leaves, has stalled, is outside the epoch, or is down and not given up. `ebb status` names a member that is awaited for this.
+
+| Option | Verdict |
+|---|---|
+| Copy the odd stand-in afresh from a right sender | Not built. A primary calls for files only if a member has none or its log doesn't connect, so this needs a new message, which 0.6.0 doesn't know |
+| Release the odd copy once the tie-breaker counts as lost | That takes as little as 15 s, and a timer would give up a disk that knows better |
+| Hold back every copy to a member that the alarm names | The alarm outlasts the rows. A named member that is refilled from a right sender would wait for a comparison that needs it to be full |
+| **Keep the right holder until a person replaces the copy** | Chosen. It is what an odd learner already waits for |
+
+Until that `ebb replace`, writes wait for a slow tie-breaker. If the tie-breaker is down, the shard serves with two full replicas, and a round of comparisons waits as it does for any missing replica.
+
+**What is left.** A replica that is down before any difference is known can't be asked, so its repair may still copy the odd one. A tie-breaker whose log no longer connects holds nothing back.
+
+**Tests.** In the director's model: `a_sidelined_replica_breaks_the_tie_before_a_copy_takes_its_place`, `a_tie_breaker_stays_until_the_copy_of_the_odd_replica_is_replaced_too`,
+`no_restart_lets_a_copy_that_is_known_to_differ_count` and `a_person_can_end_the_wait_for_a_tie_breaker_that_stays_away`. In `outage/`: `shrink_doubles_an_odd_replica.py`,
+`replacing_the_odd_member_leaves_two_copies.py` and `restart_of_the_tie_breaker_doubles_an_odd_replica.py`.

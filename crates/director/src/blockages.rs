@@ -103,6 +103,11 @@ impl Situation<'_> {
             let text = "reads only, as no live member in a third zone has room for a replica";
             return Some((Hindrance::NoRoom, text.into()));
         }
+        if self.absent_right_holders().next().is_some() {
+            let text = "a copy that is known to differ only stands in; bring back the member that has the right \
+                        rows, or `ebb replace` those that differ";
+            return Some((Hindrance::MemberDown, text.into()));
+        }
         let is_lost = |member: &MemberId| self.map.members.get(member).is_none_or(|member| member.lost);
         let absent: Vec<MemberId> = self.owed().filter(|member| !self.roster.is_up(*member)).collect();
         let (kind, text) = if reads_only {
@@ -234,6 +239,7 @@ impl Observer<'_> {
                 }
                 Hindrance::MemberDown => {
                     entry.members.extend(situation.absent(entry.kind).chain(situation.absent_sources()));
+                    entry.members.extend(situation.absent_right_holders());
                     if situation.senders().next().is_none() {
                         entry.members.extend(situation.best_holders());
                     }

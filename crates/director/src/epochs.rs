@@ -242,6 +242,10 @@ impl Situation<'_> {
         if !self.health.is_kept_out(member) {
             return false;
         }
+        // An odd copy would stand in for it, and never become full.
+        if self.has_files(member) && !self.is_odd(member) && self.odd_copies().next().is_some() {
+            return false;
+        }
         let sound =
             || self.sources().filter(|it| !self.has_stalled(*it) && self.doubt(*it) <= self.doubt(member));
         match sound().any(|source| source == member) {

@@ -173,10 +173,35 @@ impl Situation<'_> {
             return self.unconfirmed_copies().any(|(unconfirmed, _)| unconfirmed == copy);
         }
         let is_odd = self.compares_sources() && self.is_odd(member) && !self.is_full_replica(member);
+        // The alarm still names a member whose rows have been replaced by a sound sender's.
+        let has_odd_rows = is_odd && (self.is_odd(copy.from) || !self.is_full_replica(copy.from));
+        if has_odd_rows && !self.needs_trees() && self.right_holders_at_risk().next().is_some() {
+            return true;
+        }
         match self.is_fully_replicated() {
             true => self.is_odd_learner(member) || is_odd && self.awaits_a_verdict(),
             false => is_odd && self.has_a_tie_breaker(),
         }
+    }
+
+    /// The holders in no doubt whose place a copy could take. One that is down counts until a person gives it up.
+    fn right_holders_at_risk(&self) -> impl Iterator<Item = MemberId> {
+        let is_safe = |it| {
+            self.home.contains(&it) && self.sources().any(|source| source == it) && !self.has_stalled(it)
+        };
+        self.best_holders().into_iter().filter(move |&it| self.doubt(it) == Doubt::None && !is_safe(it))
+    }
+
+    /// The copies that are known to differ and are held back. Nothing copies them afresh, so they end no repair.
+    pub fn odd_copies(&self) -> impl Iterator<Item = MemberId> {
+        self.record.copies.iter().map(|copy| copy.to).filter(|it| self.is_odd(*it) && self.is_held_back(*it))
+    }
+
+    /// The members that are down, and for whose sake an odd copy only stands in.
+    pub fn absent_right_holders(&self) -> impl Iterator<Item = MemberId> {
+        let stands_in = self.odd_copies().any(|it| self.replica(it).is_some());
+        let holders = stands_in.then(|| self.right_holders_at_risk()).into_iter().flatten();
+        holders.filter(|it| !self.roster.is_up(*it))
     }
 
     /// Whether two replicas were found to differ in the absence of the third, which is back and has not been compared yet.

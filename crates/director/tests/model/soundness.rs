@@ -183,6 +183,87 @@ fn a_sidelined_replica_breaks_the_tie_before_a_copy_takes_its_place() {
     assert!(copies_of_the_odd > 0);
 }
 
+fn full_replicas(cluster: &Cluster) -> Vec<MemberId> {
+    cluster.epochs().next().unwrap().replicas.iter().filter(|it| it.full).map(|it| it.member).collect()
+}
+
+/// Runs for this many seconds, in which no more than one full replica may be wrong.
+fn run_without_doubling(cluster: &mut Cluster, count: u64, case: &str) {
+    for _ in 0..count {
+        cluster.run_for(seconds(1));
+        let full = full_replicas(cluster);
+        let wrong = full.iter().filter(|it| cluster.store(**it).get(SHARD, STRAY).unwrap().is_some());
+        assert!(wrong.count() <= 1, "{case}");
+    }
+}
+
+/// A slow leaver has returned to break a tie, and its successor has the odd rows. Gives each such cluster with a name for
+/// it, and the odd, the right and the slow replica, and the successor.
+fn with_broken_ties() -> Vec<(Cluster, String, [MemberId; 4])> {
+    let cases =
+        [[2; 3], [3; 3]].into_iter().flat_map(|it| [(0, 2), (1, 2), (1, 0), (2, 0)].map(|of| (it, of)));
+    let ties = Vec::from_iter(cases.filter_map(|(zones, (odd, slow))| {
+        let (mut cluster, members) = with_odd_replica(&zones, odd);
+        cluster.timing = Some(Timing { disks: [(members[slow], millis(80))].into(), ..Timing::default() });
+        cluster.run_until(|cluster| !replicas(cluster).contains(&members[slow]));
+        cluster.exclude(&[members[slow]].into());
+        cluster.run_for(seconds(30));
+        let copy =
+            cluster.observe().comparisons.odd_in(SHARD).into_iter().find(|it| !members.contains(it))?;
+        let parties = [members[odd], members[3 - odd - slow], members[slow], copy];
+        Some((cluster, format!("{zones:?}, {odd}, {slow}"), parties))
+    }));
+    assert!(!ties.is_empty());
+    ties
+}
+
+/// Replaces every member that is named, after which the shard must be whole and right.
+fn replace_the_named(cluster: &mut Cluster, leavers: &[MemberId], case: &str) {
+    let named = cluster.observe().comparisons.odd_in(SHARD);
+    cluster.grow(&[1; 3]);
+    cluster.exclude(&named.into_iter().chain(leavers.iter().copied()).collect());
+    run_without_doubling(cluster, 90, case);
+    assert_eq!((wrong_replicas(cluster), compare(cluster).len()), (0, 0), "{case}");
+    assert!(cluster.is_whole() && leavers.iter().all(|it| !replicas(cluster).contains(it)), "{case}");
+}
+
+#[test]
+fn a_tie_breaker_stays_until_the_copy_of_the_odd_replica_is_replaced_too() {
+    for (mut cluster, case, [odd, _, slow, copy]) in with_broken_ties() {
+        cluster.exclude(&[slow, odd].into());
+        run_without_doubling(&mut cluster, 60, &case);
+        assert!(cluster.is_whole(), "{case}");
+        assert_eq!((wrong_replicas(&mut cluster), compare(&mut cluster)), (0, [copy].into()), "{case}");
+        replace_the_named(&mut cluster, &[slow, odd], &case);
+    }
+}
+
+#[test]
+fn no_restart_lets_a_copy_that_is_known_to_differ_count() {
+    for (party, away) in (0..4).flat_map(|party| [1, 30].map(|away| (party, away))) {
+        for (mut cluster, case, parties) in with_broken_ties() {
+            let case = format!("{case}, {party}, {away}");
+            cluster.kill(parties[party]);
+            run_without_doubling(&mut cluster, away, &case);
+            cluster.start(parties[party]);
+            run_without_doubling(&mut cluster, 40, &case);
+            assert!(cluster.is_whole(), "{case}");
+            assert!(!compare(&mut cluster).contains(&parties[1]) && cluster.answers_a_read(), "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_person_can_end_the_wait_for_a_tie_breaker_that_stays_away() {
+    for (mut cluster, case, [_, _, slow, _]) in with_broken_ties() {
+        cluster.kill(slow);
+        run_without_doubling(&mut cluster, 120, &case);
+        assert!(cluster.is_writable() && cluster.answers_a_read(), "{case}");
+        cluster.assert_blocked_by("only stands in");
+        replace_the_named(&mut cluster, &[slow], &case);
+    }
+}
+
 #[test]
 fn a_removal_that_waits_for_the_comparison_after_a_repair_says_so() {
     let mut cluster = Cluster::new(&[2; 3], 1, MIB);
