@@ -205,7 +205,9 @@ fn a_hosts_certificate_changes_nothing_by_any_route_and_opens_none_once_it_has_e
             let status = |door: &Door| door.status(method, path, "", false);
             assert_eq!([&forgotten, &refused].map(status), [401; 2], "{method} {path} at {row}");
             if least != "join" {
-                assert_eq!(status(&applicant), 409, "{method} {path} at {row}");
+                // A machine with an earlier release can join only once it has fetched the program, and none has this hash.
+                let refusal = if (method, path) == ("GET", "/rpc/v1/programs/0") { 404 } else { 409 };
+                assert_eq!(status(&applicant), refusal, "{method} {path} at {row}");
             }
             if least != "join" && !["GET", "HEAD"].contains(&method) || FOR_VIEWERS.contains(&path) {
                 assert_eq!(status(&live), 403, "{method} {path} at {row}");

@@ -24,6 +24,8 @@ const SIZES: [u32; 5] = [5, 6, 7, 9, 12];
 const BOUNDS: Autoscale = Autoscale { min: 6, max: 12 };
 const PEOPLE: [&str; 2] = ["ana", "ben"];
 const DAY: Duration = Duration::from_hours(24);
+/// The day of evidence may begin with a gap this long.
+const LONGEST_GAP: Duration = Duration::from_mins(6);
 const IDLE: f64 = 0.1;
 const ROUNDS: u32 = 14;
 
@@ -238,7 +240,7 @@ impl Story {
             require!(Sizes, is_within && !requests.paused, "it is autoscaled to {size} members: {spec:?}");
             let is_free = self.chosen_at.is_none_or(|at| now >= at + DAY);
             require!(Sizes, is_free, "it is autoscaled to {size} within a day of a person's choice of {was}");
-            let has_evidence = size > was || now >= self.was_busy_at + DAY;
+            let has_evidence = size > was || now + LONGEST_GAP >= self.was_busy_at + DAY;
             require!(Sizes, has_evidence, "it is autoscaled to {size} within a day of high use");
             self.size = size;
             self.had.insert(was);

@@ -21,3 +21,9 @@ fn a_cluster_has_the_size_that_was_last_asked_for() {
     let failures: Vec<String> = (0..60).into_par_iter().filter_map(broken).collect();
     assert!(failures.is_empty(), "{failures:#?}");
 }
+
+#[test]
+#[ignore = "an open bug: docs/known-issues.md"]
+fn a_leaver_keeps_to_the_limits_of_the_request_that_it_leaves_for() {
+    assert_eq!([1799631674, 1799631627].map(|seed| ebb_sim::fleet::limits::run(seed).err()), [None, None]);
+}
