@@ -41,7 +41,9 @@ upgrade such a repair may wait for its restart.
 
 Until that `ebb replace`, writes wait for a slow tie-breaker. If the tie-breaker is down, the shard serves with two full replicas, and a round of comparisons waits as it does for any missing replica.
 
-**What is left.** A replica that is down before any difference is known can't be asked, so its repair may still copy the odd one. A tie-breaker whose log no longer connects holds nothing back.
+**What is left.** A replica that is down before any difference is known can't be asked, so its repair may still copy the odd one. That seems to include a crash of a second while the pair's comparison still waits:
+in `outage/early_crash_of_the_tie_breaker_doubles_an_odd_replica.py`, which is expected to fail, 4 of 24 shards then refused requests. A fix would hold back uncompared copies for a former replica that is down.
+That would lengthen the repair after every crash, and has not been tried. A tie-breaker whose log no longer connects holds nothing back.
 
 **Tests.** In the director's model: `a_sidelined_replica_breaks_the_tie_before_a_copy_takes_its_place`, `a_tie_breaker_stays_until_the_copy_of_the_odd_replica_is_replaced_too`,
 `no_restart_lets_a_copy_that_is_known_to_differ_count` and `a_person_can_end_the_wait_for_a_tie_breaker_that_stays_away`. In `outage/`: `shrink_doubles_an_odd_replica.py`,
