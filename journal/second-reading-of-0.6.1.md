@@ -115,3 +115,8 @@ Models that wrote none of them read each.
 | The seats of the deduplication | Eight more newcomers, which is the fix's stated cost, and otherwise stricter |
 | What a primary recalls of a forgotten session | As strict |
 | A reply that changes after its preview | One input is narrower, and a new test has the rest |
+| The scripts of the log's rotation, the taken port and the reissued token | As strict or stricter |
+| `growth_leaves_clients_on_old_gateways` | Stricter on the arrival, and a little looser on the share, which any of five windows may show |
+| The two seals | The timed forms keep their 5 s. CI runs forms that allow 15, which still catch a seal that waits for a shard |
+| Valkey's suite | Stricter overall, but **with two new excuses.** That of `Server should actively expire keys incrementally` would pass with no active expiry at all, and should become a longer wait |
+| The simulator's withdrawn proposal | Looser, narrowly and rightly |

@@ -37,4 +37,4 @@ A new shard now begins where its parent had been judged to. Each of those entrie
 The check said that a member went 0.4 s into its hold of 8 s. It had been drained for 45 s. The cluster was paused and its store lost, so the ledger named no leaver. One request then spared another drained member, and the next
 asked for it again, while the pause kept it excluded and empty. The check took that one for a new leaver, and began everyone's hold anew at its second record.
 
-A member that the database still shows as drained now counts as leaving already. The promise of one that was really taken back, and so is no longer drained, begins anew as before.
+Such a member's hold now counts from when the database began to show it as drained. Our first correction gave it no promise at all, which a second reader found too loose.

@@ -60,6 +60,8 @@ struct Story {
     model: Model,
     promised: BTreeMap<MemberId, Promised>,
     replaced: BTreeSet<MemberId>,
+    /// Since when the database has shown each member as drained. A lost store's ledger doesn't know that.
+    drained_since: BTreeMap<MemberId, Duration>,
     /// The running change has had a flag, which may stand in for the spec's limit.
     has_had_flags: bool,
     /// How much of the store's history has been checked.
@@ -74,6 +76,7 @@ impl Story {
             model: Model::with_zones("abc"),
             promised: BTreeMap::new(),
             replaced: BTreeSet::new(),
+            drained_since: BTreeMap::new(),
             has_had_flags: false,
             entries_seen: 0,
             summary: Summary::default(),
@@ -208,20 +211,21 @@ impl Story {
             let defaults = if had_flags { Limits::default() } else { after.spec.limits() };
             for member in leavers.into_iter().filter(|it| is_promised && !was_leaving.contains(it)) {
                 let limits = flags.or(&defaults).binding();
-                self.promised.insert(member, Promised { limits, ..Promised::default() });
+                let held_since = self.drained_since.get(&member).copied();
+                let promised =
+                    Promised { limits, is_drained: held_since.is_some(), held_since, ..Promised::default() };
+                self.promised.insert(member, promised);
             }
         }
     }
 
-    /// Those that are marked or still drained, and those that a request which changes nothing would name.
+    /// Those that are marked, and those that a request which changes nothing would name.
     fn leavers(&self) -> BTreeSet<MemberId> {
         let (mut snapshot, seen) = (self.model.snapshot(), self.model.database.observe());
         snapshot.cluster.requests.adopted = false;
         let judged = ebb_plan::replace(&snapshot, seen.as_ref(), &BTreeSet::new(), self.model.now());
         let Ok(Admission { preview, .. }) = judged else { return self.model.members() };
-        let is_drained = |id: &MemberId| self.model.database.member(*id).is_some_and(|it| it.drained);
-        let marked =
-            snapshot.volumes.keys().copied().filter(|it| snapshot.stage(*it).is_some() || is_drained(it));
+        let marked = snapshot.volumes.keys().copied().filter(|it| snapshot.stage(*it).is_some());
         marked.chain(preview.leaving.iter().filter_map(|it| Some(split_member_name(&it.member)?.1))).collect()
     }
 
@@ -333,9 +337,16 @@ impl Story {
             self.summary.steps += 1;
             crate::trace::enter(self.model.elapsed, None);
             self.note_deaths();
+            self.note_drains();
             self.check_windows(&before, started_at);
             self.check_holds();
         }
+    }
+
+    fn note_drains(&mut self) {
+        let drained = self.model.database.seen.members.iter().filter(|it| it.drained).map(|it| it.spec.id);
+        let since = |id| (id, self.drained_since.get(&id).copied().unwrap_or(self.model.elapsed));
+        self.drained_since = drained.map(since).collect();
     }
 
     fn note_deaths(&mut self) {
