@@ -11,14 +11,14 @@ The rules of [order across gateways](order-across-gateways.md) were written for 
 | Option | Verdict |
 | --- | --- |
 | Let the orchestrator seal one host at a time | Not built. Coordinators and gateways begin hand-overs too, and a large retirement would take minutes |
-| B begins nothing while A is bringing clients | Kept, but it can't be the whole rule. The two can cross on the wire, and the coordinators change an address's map whatever its gateways do |
+| B begins nothing while A is bringing clients | Built, and [taken out](bugs/put-off-seal-reorders-ioredis.md). It can't be the whole rule in any case. The two can cross on the wire, and the coordinators change an address's map whatever its gateways do |
 | Keep A's first successor for the whole hand-over | Not built. B may have died, and the client's maps name C anyway |
 | Void every ticket once the successor has changed | Not built. Each retirement of two hosts at once would cost errors |
 | **A gateway that is handing an address on is still a successor** | Kept |
 
 ## The rule
 
-**A hand-over excuses a gateway from nothing that it owes as a successor.** And where it can, it waits: B stays in the maps until A is done, for 5 s at most. An isolated gateway doesn't wait.
+**A hand-over excuses a gateway from nothing that it owes as a successor.**
 
 | Part | Its guard | Seeds of 300 that break without it |
 | --- | --- | --- |
@@ -45,12 +45,12 @@ The five scripts passed with the first version of the fix. The simulator then br
 
 ## Cost
 
-A seal or a spread can begin up to 5 s later, if clients are arriving. A connection that is new at a gateway which is being sealed may wait at a barrier, as at any other. An ioredis that moves can be shown
+A connection that is new at a gateway which is being sealed may wait at a barrier, as at any other. An ioredis that moves can be shown
 one more spare, if another gateway serves an ioredis at its address. A request outside a move pays a few more branches, and nothing was timed.
 
 ## What is left
 
-None of these was seen on real processes.
+None of these was seen on real processes. The seeds and counts of this entry are from before the wait was taken out.
 
 - A ticket knows only what ran at its own gateway. If the successor changes, a redirected call that comes late to C can be behind one that ran at B.
 - A gateway that has stood still can give out its old map before it has read its news. The client then closes its connection to the new gateway, and resends what was open. The simulator showed that, with clients

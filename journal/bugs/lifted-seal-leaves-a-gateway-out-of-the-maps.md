@@ -6,6 +6,6 @@
 
 **Cause.** At the spread's end it called itself leaving, since a seal had been asked for. Only the next change of purpose would have undone that.
 
-**Fix.** A gateway is leaving exactly while its hand-over is a seal.
+**Fix.** A gateway is leaving exactly while its hand-over is a seal. No seal is [put off](put-off-seal-reorders-ioredis.md) any more.
 
 **Test.** `lifted_seal_leaves_a_gateway_out_of_the_maps`.

@@ -6,8 +6,8 @@
 
 **Cause.** A gateway that was being sealed asked for no barrier. It ran the client's later calls, or sent them on, while the first gateway still held earlier ones.
 
-**Fix.** It waits as any successor does, and puts its own hand-over off while clients are arriving. See [the decision](../overlapping-hand-overs.md).
+**Fix.** It waits as any successor does. See [the decision](../overlapping-hand-overs.md).
 
-**Cost.** The second seal can take 5 s longer.
+**Cost.** A new connection at a gateway that is being sealed may wait at a barrier.
 
 **Tests.** `second_hand_over_reorders_ioredis`, `hand_overs_that_overlap_double_and_reorder_nothing_and_refuse_nobody_for_good`, and the guards `SealsKeepTheOrder` and `EarlierSuccessorsAreAsked`.

@@ -33,3 +33,5 @@ Writes that add nothing aren't refused, so they can still outrun a slow copy and
 **Tests.** `outage/stand_ins_log_blocks_its_own_repair`, `outage/stand_ins_log_leaves_no_room_for_a_large_shard`, `a_stand_ins_long_log_leaves_room_for_the_copy_of_a_large_shard`,
 `a_stand_in_whose_log_has_filled_its_disk_is_given_the_copy_that_frees_it` and `a_repair_may_borrow_room_if_what_it_replaces_pays_that_back`.
 The first script also passed with `SET ... XX`, which a full shard doesn't refuse.
+
+**That cost, measured.** A model's independent test got 124 `OOM`s in an absence of 40 s that the build before rode out. `early_repair_fills_a_stand_in_and_stops_writes` shows it in about half of its runs.

@@ -8,7 +8,7 @@ use ebb_protocol::Time;
 use super::Moves;
 use super::in_use::InUse;
 use super::letter::Caller;
-use super::predecessors::{FREEZE, LASTS};
+use super::predecessors::LASTS;
 use crate::ranking::Source;
 
 /// A hand-over of an address, from one gateway to another.
@@ -110,15 +110,5 @@ impl Moves {
         self.home_elsewhere(client) == Some(at)
             && !self.is_cut_off
             && self.stopovers.senders(client, at, now).any(|from| from != self.myself)
-    }
-
-    /// Whether a hand-over that was asked for at that time must wait for another, which is bringing clients here.
-    /// The gateway stays in the maps meanwhile. Others can keep coming, so it waits only for as long as one may take.
-    pub fn puts_off_its_hand_over(&self, asked_at: Time, now: Time) -> bool {
-        let is_arriving = |&client: &Source| {
-            let mut origins = self.stopovers.origins(client, self.myself, now);
-            origins.any(|from| self.predecessors.has_introduced(client, from, now))
-        };
-        now < asked_at + FREEZE && self.stopovers.possible.keys().any(is_arriving)
     }
 }

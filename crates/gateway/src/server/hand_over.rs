@@ -72,7 +72,7 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
     contacts.set_leaving(first.is_some());
     let (started, mut requests, mut spreads) = (Instant::now(), contacts.asked.subscribe(), 0);
     let (mut current, mut has_had_clients) = (first.map(|first| (Purpose::Seal, first)), false);
-    let (mut given_scripts, mut scripts_due, mut asked_at) = (BTreeSet::new(), None, None);
+    let (mut given_scripts, mut scripts_due) = (BTreeSet::new(), None);
     loop {
         let asked = *requests.borrow_and_update();
         contacts.post.moves(|moves, _| moves.is_cut_off = asked.is_isolated || asked.is_slow);
@@ -86,25 +86,11 @@ async fn run(contacts: Arc<Contacts>, first: Option<HandOver>) {
             contacts.post.moves(|moves, now| moves.set_handing_over(false, now));
             contacts.asked.send_modify(|it| it.spread = spreads);
         }
-        let is_to_begin = match &current {
-            Some((Purpose::Seal, _)) => false,
-            Some((Purpose::Spread, _)) => asked.must_lose_its_clients(),
-            None => asked.must_lose_its_clients() || asked.spreads > spreads,
-        };
-        let is_put_off = contacts.post.moves(|moves, now| {
-            asked_at = is_to_begin.then(|| asked_at.unwrap_or(now));
-            !asked.is_isolated && asked_at.is_some_and(|at| moves.puts_off_its_hand_over(at, now))
-        });
-        if is_put_off && current.is_none() {
-            contacts.census(Plan::default()).await;
-            sleep(SEALED_STEP).await;
-            continue;
-        }
         let is_to_spread =
             current.is_none() && std::mem::replace(&mut spreads, asked.spreads) < asked.spreads;
         // A client that was called back halfway would overtake its calls at the successor.
         let is_sealing = matches!(&current, Some((Purpose::Seal, work)) if work.is_under_way());
-        let purpose = match asked.must_lose_its_clients() && !is_put_off || is_sealing {
+        let purpose = match asked.must_lose_its_clients() || is_sealing {
             true => Some(Purpose::Seal),
             false => (is_spreading || is_to_spread).then_some(Purpose::Spread),
         };

@@ -184,9 +184,7 @@ impl Service {
     /// Returns whether its hand-over has just begun.
     fn step(&mut self, number: usize, gateway: &mut Gateway, post: &mut Vec<Letter>, now: Time) -> bool {
         let moves = gateway.moves.clone();
-        let may_begin =
-            |(_, at): &mut (Purpose, Time)| now >= *at && !moves.borrow().puts_off_its_hand_over(*at, now);
-        let begun = self.request.take_if(may_begin);
+        let begun = self.request.take_if(|(_, at)| now >= *at);
         if let Some((purpose, _)) = begun {
             moves.borrow_mut().set_handing_over(true, now);
             self.hand_over = Some((purpose, HandOver::new(purpose, 1, address(number), now)));

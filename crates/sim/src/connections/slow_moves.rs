@@ -169,21 +169,6 @@ fn the_end_of_a_pilot_that_has_since_grown_lets_no_call_pass_the_rest() {
 }
 
 #[test]
-fn a_successor_puts_off_its_own_hand_over_until_its_clients_have_arrived() {
-    let (mut it, mut old) = Move::begin("ioredis", false, 1);
-    let puts_off = |it: &Move, at: usize, waited| {
-        it.gateways[at].moves.borrow().puts_off_its_hand_over(it.now - millis(waited), it.now)
-    };
-    it.keep_calling(&mut old, 500);
-    assert_eq!(
-        [puts_off(&it, OLD, 0), puts_off(&it, NEW, 0), puts_off(&it, NEW, 5000)],
-        [false, true, false]
-    );
-    it.keep_calling(&mut old, 3000);
-    assert!(!puts_off(&it, NEW, 0));
-}
-
-#[test]
 fn a_stream_that_is_cut_off_before_its_pilot_is_still_sent_on() {
     for library in ["ioredis", "node-redis", "redis-rs", "unheard-of"] {
         let (mut it, mut old) = Move::at_rest(library, false, 1);
