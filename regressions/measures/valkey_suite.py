@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import *
 
 # How many tests of each file pass. With fewer, an excuse has covered a new failure, or the file has ended early.
-PASSES = {"expire": 58, "hashexpire": 174, "keyspace": 31, "scan": 21, "multi": 25, "scripting": 96}
+PASSES = {"expire": 59, "hashexpire": 174, "keyspace": 31, "scan": 21, "multi": 25, "scripting": 96}
 PASSES |= {"type/string": 72, "type/incr": 31, "type/hash": 82, "type/set": 114, "type/zset": 272}
 PASSES |= {"type/list": 149, "type/list-2": 2, "type/list-3": 10}
 # Each pattern is Ebb's refusal of a command that it lacks, and excuses any test or setup that gets it.
@@ -40,8 +40,7 @@ EXCEPTIONS = {
     "An earlier test needed KEYS to delete its keys, so DBSIZE counts those": {
         "COPY basic usage for string": r"^Expected 'foobar 2' to be equal to 'foobar \d+'",
     },
-    "DBSIZE is an estimate, and lags. These may pass, and PASSES leaves them out": {
-        "Server should actively expire keys incrementally": "Keys did not actively expire",
+    "DBSIZE is an estimate, and lags. This may pass, and PASSES leaves it out": {
         "DBSIZE should be 10000 now": r"^Expected '10000' to equal or match '100\d\d'",
     },
     "A script with no KEYS has no slot, and so no keys": {
@@ -122,6 +121,8 @@ def run(number, file):
     test = folder / "tests" / "unit" / f"{file}.tcl"
     lines = test.read_bytes().splitlines(keepends=True)
     kept = b"".join(it for it in lines if not re.match(FIGURES, it))
+    # A sweep comes later than Valkey's, and DBSIZE lags behind it.
+    kept = kept.replace(b"20 100 {\n            [r dbsize] eq 0", b"300 100 {\n            [r dbsize] eq 0")
     test.write_bytes(kept.replace(b"*too many results to unpack*", b"*too many values at once*"))
     helper = folder / "tests" / "test_helper.tcl"
     helper.write_text(helper.read_text().replace("# parse arguments", SHIMS + "# parse arguments", 1))
