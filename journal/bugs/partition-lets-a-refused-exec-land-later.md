@@ -18,6 +18,8 @@ We expected a first try that reaches the gateway just after the cut to land late
 
 **Cost.** A loss of the coordinators for 2 s aborts each open watch once, even if the shards still serve.
 
-**What is left,** by reasoning. A gateway that is silent only to the asker, and still hears the coordinators, keeps its watches.
+**What is left.** A gateway that is silent only to other gateways and clients, and still hears the coordinators, keeps its watches. A firewall on its own ports shows that: the first try ran after the later write.
+With a reset of the first connection it didn't. The first option would close this. So would an author that asks its holders before the `EXEC` of a watch that is over 3.5 s old, if the asker had told them of its refusal.
+Both need a new message, and neither was built.
 
-**Test.** `partition_lets_a_refused_exec_land_later`.
+**Tests.** `partition_lets_a_refused_exec_land_later`. `blocked_gateway_lets_a_refused_exec_land_later` is expected to fail.

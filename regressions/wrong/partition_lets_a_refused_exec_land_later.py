@@ -27,7 +27,8 @@ with Lab() as lab:
     key = next(key for member, key in led.items() if lab.get("pods")[member]["host"] != "e-1")
     first, other, transaction = connect(seed.seed), connect(near), [("MULTI",), ("SET", key, "new"), ("EXEC",)]
     assert first.call("SET", key, "old") == first.call("WATCH", key) == "OK"
-    rule = "type filter hook input priority 0; ip saddr != 127.0.0.1 drop;"
+    ports = f"tcp dport {far.gateway_ports}" if "ONLY_THE_GATEWAY" in os.environ else ""
+    rule = f"type filter hook input priority 0; ip saddr != 127.0.0.1 {ports} drop;"
     run(f"{far.inside} nft -f -", input=f"table ip cut {{\n chain c {{ {rule} }}\n}}\n")
     first.send(transaction)
     if "--control" in sys.argv or "CLOSE" in os.environ:
