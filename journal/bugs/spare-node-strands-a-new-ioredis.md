@@ -10,7 +10,7 @@
 
 **Ebb's own close set it off,** so a hand-over now leaves such a connection open. Its client is redirected when it wakes, and loads a map. The gateway can't tell which ioredis has a spare that it never used.
 So it counts, for each address, those that log in while its maps have a spare, less those that came by a stopover. If any remain, none of them is closed. Leaving every moved client open was rejected on paper, since each would hang if the machine then lost power.
-The count [also takes in clients that started from the endpoint](seal-leaves-an-idle-ioredis-connected.md).
+That count [proved wrong under load](moved-ioredis-is-stranded.md), and moved clients now stay open too. The rule [also takes in clients that started from the endpoint](seal-leaves-an-idle-ioredis-connected.md).
 
 **What is left is the library's own.** The connection still ends if the machine stops while its client is idle. A capture shows version 6 writing both calls to one connection in the wrong order, having sent them nowhere before. The empty scan sends nothing at all.
 Against Valkey 9.1.0, with one master, one replica and `timeout 2`, all 12 clients kept the earlier value and scanned no key.

@@ -47,11 +47,14 @@ def stray():
 with Lab() as lab:
     streams, pipe = Streams(lab), subprocess.PIPE
     urls = lab.json("endpoint", "db", "--all")["urls"][1:] if "GATEWAYS" in os.environ else [streams.url]
+    # A cluster's first maps have a spare.
+    time.sleep(6 * ("UNMOVED" in os.environ))
     node = subprocess.Popen(["node", "-e", CLIENT, *urls], stdin=pipe, stdout=pipe, text=True)
     lab.children.append(node)
     time.sleep(3)
-    maintain()
-    lab.ebb("maintenance", streams.host, "--for", "0s")
+    if "UNMOVED" not in os.environ:
+        maintain()
+        lab.ebb("maintenance", streams.host, "--for", "0s")
     time.sleep(4)
     if "--control" not in sys.argv:
         neighbour = redis.RedisCluster.from_url(streams.url)

@@ -186,8 +186,7 @@ impl<S> Connection<S> {
         });
         self.stopover.series = series;
         if let Some((from, _)) = series.filter(|_| may_stop_over && self.stopover.open.is_none()) {
-            self.stopover.open =
-                Some((backend.moves(|moves, now| moves.begin_stopover(caller, from, now)), now));
+            self.stopover.open = Some((backend.moves(|moves, _| moves.stopovers.begin(caller, from)), now));
         }
         self.arrival.wait = (!is_over).then_some(wait);
         match standing {

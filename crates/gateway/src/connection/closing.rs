@@ -17,7 +17,7 @@ use ebb_protocol::guard::Guard;
 use super::redirecting::{OVERTAKEN, Target};
 use super::verdict::Gate;
 use super::{Backend, Connection, Socket};
-use crate::moves::{Answer, Cohort, DELIVER_WITHIN, FREEZE, Redirect, TICKETS_KEPT_FOR};
+use crate::moves::{Answer, DELIVER_WITHIN, FREEZE, Redirect, TICKETS_KEPT_FOR};
 
 /// A connection is closed after this long unused.
 const KEPT_IDLE: Duration = Duration::from_secs(1);
@@ -32,7 +32,7 @@ pub(super) struct Closing {
     /// When the gateway ended its stream.
     ended_at: Option<Time>,
     /// Of ioredis, once it has connected for its calls.
-    cohort: Option<Cohort>,
+    may_have_a_spare: Option<bool>,
 }
 
 /// The last redirect, until its client is known to have followed it.
@@ -119,22 +119,26 @@ impl<S> Connection<S> {
     }
 
     /// Due when ioredis checks that a connection is ready, or sends a request on keys. It does neither to load a map.
-    pub(super) fn join_cohort(&mut self, backend: &mut impl Backend) {
-        if self.closing.cohort.is_none() && self.side_port.is_none() && super::stops_over(&self.session) {
+    pub(super) fn note_spares(&mut self, backend: &mut impl Backend) {
+        if self.closing.may_have_a_spare.is_none()
+            && self.side_port.is_none()
+            && super::stops_over(&self.session)
+        {
             let source = backend.source();
-            self.closing.cohort = Some(backend.moves(|moves, now| moves.join_cohort(source, now)));
+            self.closing.may_have_a_spare =
+                Some(backend.moves(|moves, now| moves.may_have_a_spare(source, now)));
             self.has_a_spare_slot = backend.moves(|moves, _| moves.features.has(Feature::RedirectFences));
         }
     }
 
     /// A redirect has given it a new map.
     pub(super) fn is_strandable(&self) -> bool {
-        self.closing.cohort.as_ref().is_some_and(Cohort::may_be_strandable)
+        self.closing.may_have_a_spare == Some(true)
             && !self.departure.as_ref().is_some_and(|it| it.is_redirected)
     }
 
-    pub(super) fn inherit_cohort(&mut self, is_strandable: bool) {
-        self.closing.cohort = Some(Cohort::inherited(is_strandable));
+    pub(super) fn inherit_spares(&mut self, is_strandable: bool) {
+        self.closing.may_have_a_spare = Some(is_strandable);
     }
 
     /// Due after requests have been parsed.

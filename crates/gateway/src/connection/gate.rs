@@ -53,7 +53,7 @@ impl<S> Connection<S> {
         if self.closing.has_ended_its_stream() {
             return self.gate_after_end(backend, since);
         }
-        self.join_cohort(backend);
+        self.note_spares(backend);
         self.send_held_notice();
         // It got a spread's order before it had logged in.
         self.departure

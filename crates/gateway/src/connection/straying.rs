@@ -52,7 +52,7 @@ impl<S> Connection<S> {
             backend.moves(|moves, _| self.note_replica_reader(source, moves));
         }
         if self.session.last_command() == Some("info") {
-            self.join_cohort(backend);
+            self.note_spares(backend);
         }
         if self.session.last_command() == Some("ping") && self.current_library().resends_in_any_order {
             self.was_pinged_as_a_spare = backend.moves(|moves, _| moves.home_elsewhere(source).is_some());

@@ -211,7 +211,7 @@ impl<S> Connection<S> {
         let defer = |(request, age)| Deferred { request, since: now.saturating_sub(age), until: None };
         self.deferred = snapshot.deferred.map(defer).map(Box::new);
         self.input.push(&snapshot.unparsed);
-        self.inherit_cohort(snapshot.is_strandable);
+        self.inherit_spares(snapshot.is_strandable);
         self.has_hung_up = snapshot.has_hung_up;
         [self.is_ending, self.input.is_complete] = [snapshot.is_input_complete; 2];
         // A request of no bytes would count as past every barrier.

@@ -60,8 +60,6 @@ pub(crate) use self::predecessors::{INTRODUCE_EVERY, Introduction};
 pub(crate) use self::recent_keys::{Footprint, RecentKeys};
 pub(crate) use self::retries::Attempt;
 use self::retries::Retries;
-pub(crate) use self::spares::Cohort;
-use self::spares::Cohorts;
 use self::stopovers::Stopovers;
 use self::tickets::Tickets;
 pub(crate) use self::tickets::{Admission, Entrant, KEPT_FOR as TICKETS_KEPT_FOR, Loan, Way};
@@ -97,7 +95,6 @@ pub struct Moves {
     /// Each address with its successor, until the hand-over takes them.
     pub(crate) acknowledged: BTreeSet<(Source, SocketAddr)>,
     pub(crate) stopovers: Stopovers,
-    cohorts: Cohorts,
     pub(crate) watches: Watches,
     pub(crate) notes: Notes,
     retries: Retries,
@@ -147,7 +144,6 @@ impl Moves {
             answers: Vec::new(),
             acknowledged: BTreeSet::new(),
             stopovers: Stopovers::default(),
-            cohorts: Cohorts::default(),
             watches: Watches::new(myself, u64::from(first_number) << 24),
             notes: Notes::new(myself, first_number, features),
             retries: Retries::default(),
@@ -303,11 +299,6 @@ impl Moves {
         }
         origins.retain(|(caller, _)| caller.source == client);
         origins
-    }
-
-    pub(crate) fn begin_stopover(&mut self, caller: Caller, from: SocketAddr, now: Time) -> InUse {
-        self.cohorts.note_stopover(caller.source, now);
-        self.stopovers.begin(caller, from)
     }
 
     /// Whether the caller may write here. That isn't known while another process has some of the connections.

@@ -10,7 +10,7 @@ use ebb_protocol::format::Features;
 use ebb_protocol::{MemberId, Time};
 
 use super::gateway::{Gateway, Store};
-use super::line::Line;
+use super::line::{Line, STOPOVER};
 use super::wire::Path;
 use super::{NEW, OLD, address};
 use crate::environment::millis;
@@ -92,10 +92,14 @@ impl Pair {
         self.ask(line, requests).pop().unwrap()
     }
 
-    fn seal_old(&mut self) {
+    fn begin_to_seal_old(&mut self) {
         self.gateways.iter().for_each(|gateway| gateway.hear_of(NEW, self.now));
         self.gateways[OLD].moves.borrow_mut().set_handing_over(true, self.now);
         self.hand_over = Some(HandOver::new(Purpose::Seal, 1, address(OLD), self.now));
+    }
+
+    fn seal_old(&mut self) {
+        self.begin_to_seal_old();
         self.wait(6000);
     }
 
@@ -437,6 +441,32 @@ fn a_write_waits_for_a_gateway_that_has_fallen_out_of_the_maps_until_that_would_
     assert_eq!(pair.last_reply(&mut new, &[WRITE]), ":1\r\n");
     pair.frozen = None;
     assert!(is_not_run(&pair.last_reply(&mut old, &[])));
+}
+
+#[test]
+fn a_seal_leaves_an_idle_ioredis_connected_if_it_came_by_a_stopover() {
+    let mut pair = Pair::new();
+    let mut old = pair.open(OLD, "ioredis");
+    pair.ask(&mut old, &[WRITE]);
+    pair.begin_to_seal_old();
+    while !pair.last_reply(&mut old, &[WRITE]).starts_with("-MOVED") {
+        assert!(pair.now < millis(10_000), "it is never redirected");
+        pair.wait(50);
+    }
+    let mut stopover = pair.open(STOPOVER, "ioredis");
+    assert!(pair.last_reply(&mut stopover, &[WRITE]).starts_with(':'));
+    let mut moved = pair.open(NEW, "ioredis");
+    pair.ask(&mut moved, &[WRITE]);
+    pair.wait(20_000);
+    let mut later = pair.open(NEW, "ioredis");
+    pair.ask(&mut later, &[WRITE]);
+    pair.wait(5000);
+    let mut seal = HandOver::new(Purpose::Seal, 2, address(NEW), pair.now);
+    for _ in 0..1000 {
+        seal.advance(pair.gateways[NEW].census_for(OLD, &seal.plan(), pair.now), pair.now);
+        pair.wait(10);
+    }
+    assert_eq!([moved, later].map(|it| it.socket.has_ended()), [false, true]);
 }
 
 #[test]
