@@ -4,7 +4,7 @@
 The other gateways then get no answer from it, but it still hears the coordinators.
 """
 
-# Expected to fail: a gateway that hears the coordinators keeps the watches that the others count as lost.
+# Expected to fail: a gateway keeps the watches that the others count as lost.
 import runpy
 
 from harness import *

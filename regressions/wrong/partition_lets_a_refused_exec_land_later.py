@@ -7,6 +7,7 @@ gateway, as ioredis would. That is refused, and its next write, to another key, 
 The first connection stays open, unless CLOSE is set. With --control it is reset, so that its kernel drops the first try.
 """
 
+# Expected to fail: a gateway that is silent counts as having lost its watches, but keeps them.
 from harness import *
 from links import FAR, FarHost, run
 from watchers import end

@@ -262,13 +262,6 @@ impl<S> Connection<S> {
         self.watching.unspread.front().map(|_| now + LOOK_EVERY).or(arrival.filter(|at| now < *at))
     }
 
-    /// Due when its gateway finds itself cut off. The others may have counted its watches as lost, and refused a resend.
-    pub fn fail_watches(&mut self) {
-        if self.session.is_watching() {
-            self.session.fail_watch();
-        }
-    }
-
     pub fn has_watches(&self) -> bool {
         !self.watching.open.is_empty() || self.watching.ended.is_some()
     }

@@ -354,12 +354,7 @@ impl EventLoop {
 
     fn catch_up(&mut self, id: ServiceId) {
         let before = self.services.get(&id).map(|service| service.users.clone());
-        let was_cut_off = self.services.get(&id).is_some_and(|service| service.is_cut_off);
         if self.services.get_mut(&id).is_some_and(|service| service.catch_up(self.sockets.now)) {
-            if self.services[&id].is_cut_off && !was_cut_off {
-                let clients = self.sockets.clients.iter_mut().filter(|(_, it)| it.service == id);
-                clients.for_each(|(_, client)| client.connection.fail_watches());
-            }
             let Service { users, map, contacts, .. } = &self.services[&id];
             if map.is_ready() {
                 contacts.post.moves(|moves, _| moves.notes.note_map());
