@@ -147,9 +147,10 @@ fn with_chosen_hosts(snapshot: &Snapshot, before: &Cluster, intent: Intent) -> S
 fn earlier_departures(world: &World, plan: &Membership, before: &Cluster) -> Departures {
     let is_spared = |member: &Member, departure: &Departure| {
         let is_back = member.standing == Some(Standing::Active);
-        !member.is_leaver()
-            && !before.requests.adopted
-            && if departure.is_drained { is_back } else { plan.keeps(member) }
+        // With the ledger lost, only the coordinators know who had begun to leave. And while the cluster stays adopted,
+        // its plan keeps everyone else, whatever was asked.
+        let is_known = !before.requests.adopted || (is_back && !world.cluster.requests.adopted);
+        !member.is_leaver() && is_known && if departure.is_drained { is_back } else { plan.keeps(member) }
     };
     let mut leavers = before.requests.leavers.clone();
     leavers.retain(|id, departure| world.members.get(id).is_none_or(|member| !is_spared(member, departure)));

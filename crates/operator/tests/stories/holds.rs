@@ -351,6 +351,33 @@ fn after_a_lost_store_a_cancel_still_keeps_the_held_leaver_of_a_retirement() {
 }
 
 #[test]
+fn after_a_lost_store_a_cancel_leaves_no_limits_to_the_next_shrink() {
+    let mut model = cluster(NINE);
+    model.ask(pause(true));
+    model.ask(limited(scale(6), &format!("hold: 1h, {MORNINGS}")));
+    model.run_for(2);
+    model.restore_store(0);
+    model.run_for(10);
+    assert!(model.snapshot().cluster.requests.adopted);
+    model.ask(cancel());
+    assert_eq!(model.ask(scale(6)).clusters[0].limits, Limits::default());
+    model.ask(pause(false));
+    model.converge();
+}
+
+#[test]
+fn a_request_to_retire_hosts_ends_no_hold_even_if_it_finds_none() {
+    let mut model = cluster("members: 12, coordinators: 3, shards: 64");
+    model.ask(limited(scale(11), "hold: 1h"));
+    await_hold(&mut model);
+    let leavers = model.reached(Stage::Drained);
+    let resize = Resize { members: Some(11), retire: Some(Retirement::Auto), ..Resize::default() };
+    let outcome = model.ask(limited(each(NAME, Action::Scale(resize)), "hold: 0s"));
+    assert!(outcome.warnings.iter().any(|it| it.contains("none is retired")), "{outcome:?}");
+    assert_kept(&mut model, &leavers);
+}
+
+#[test]
 fn the_orchestrator_refuses_to_verify_a_held_leaver_whatever_the_operator_says() {
     let (mut model, leavers) = held();
     let (member, cluster) = (*leavers.first().unwrap(), model.snapshot().cluster);

@@ -21,6 +21,9 @@ impl Transaction<'_> {
         resize: &Resize,
         asker: Asker,
     ) -> Result<Outcome> {
+        // A request to retire hosts loosens no limits, whether or not it finds a host.
+        let intent = asker.intent.or(resize.retire.is_some().then_some(ebb_plan::Intent::Other));
+        let asker = Asker { intent, ..asker };
         let (steps, mut outcome) = self.plan_scale(clusters, resize, u32::MAX, asker)?;
         outcome.clusters = self.roll_through(&steps, u32::MAX, asker.of_clusters(steps.len()))?;
         Ok(Outcome { freed_hosts: self.freed_hosts(&outcome.clusters), ..outcome })

@@ -23,7 +23,6 @@ fn a_cluster_has_the_size_that_was_last_asked_for() {
 }
 
 #[test]
-#[ignore = "an open bug: docs/known-issues.md"]
 fn a_leaver_keeps_to_the_limits_of_the_request_that_it_leaves_for() {
     assert_eq!([1799631674, 1799631627].map(|seed| ebb_sim::fleet::limits::run(seed).err()), [None, None]);
 }
