@@ -32,7 +32,7 @@ Words may be narrowed only where no fix is possible, or where the design always 
 | X2 | `proxy` commands across slots | Narrowed rightly. No transaction ever spanned slots. |
 | X3 | Unlisted wrong answers | The README lists all three. |
 | X4 | One slow link | The stale limit is gone. |
-| X5 | `kubectl cordon` exits 0 when unsaved | Narrowed rightly, to `ebb` commands. `kubectl` chooses its own exit code. |
+| X5 | `kubectl cordon` exits 0 when unsaved | [Fixed in part](bugs/unsaved-cordon-exits-0.md), through the read that comes first. |
 | X6 | A dead machine after a power cut | It needs a person. The changelog says that this replaces 0.4.0's rule. |
 | X7 | The coordinators' zones | Both say "whenever it takes writes". A quorum always began as one. |
 | X8 | A proof's age | [The product changed](bugs/slow-proof-is-older-than-3-s.md): the last check is within 3 s. The guarantee states that the logged number may be older. |

@@ -46,7 +46,7 @@ One gap is left on purpose. A store that knows no keepers lets the home's own to
 - A gateway that can't reach the orchestrator keeps its users, and a member's own port does while its agent is down. The command names such hosts.
 - A gateway whose own files are put back together with the store has the old users until a host rejoins.
 - `ebb user list` sees only open connections, and none at members' own ports. A nightly job with an old password shows up by failing.
-- An unknown token isn't audited, since any stranger could then make the store sync.
+- Unknown tokens get [one row of the audit a minute](bugs/unknown-tokens-are-not-audited.md), since any stranger could otherwise keep the store syncing.
 - The audit goes with a lost store, as events do.
 
 ## Cost

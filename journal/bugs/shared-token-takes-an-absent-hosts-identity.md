@@ -8,7 +8,7 @@
 
 **Fix.** The token counts only on a connection from the host's recorded address.
 
-**Left.** If the store is lost in that upgrade, no address is known, and the token adds any host during that run.
+If the store is lost in that upgrade, no address is known, so [a person confirms the hosts](lost-store-lets-the-shared-token-add-a-host.md).
 
 **Cost.** A host that reaches the orchestrator from another address needs a join token for its upgrade from 735e710f.
 

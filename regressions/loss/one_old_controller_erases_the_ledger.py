@@ -3,8 +3,8 @@
 snapshot of its disk from before, and the other is sound but 25 s late.
 
 Only one disk is old, and several controllers guard the ledger and the audit (docs/adoption.md). So both must be whole once all three
-are up. With --control the late machine boots with the rest. With --forget a person gives it up by `--recover-controllers`, which may
-lose those records, but no key.
+are up. With --control the late machine boots with the rest. With --forget a person gives it up by `--recover-controllers`, and it
+brings those records back when it rejoins.
 """
 
 from backups import *
@@ -64,4 +64,4 @@ with Lab() as lab:
     gone = [row for row in ledger if row not in ledger_now]
     lab.say(f"the ledger ended with {ledger[-1]}, and now with {ledger_now[-1:]}")
     lab.figure = f"the ledger has lost {len(gone)} of its {len(ledger)} records, and the audit {len(lost)}"
-    lab.expect("--forget" in sys.argv or not (gone or lost), "the ledger and the audit are whole")
+    lab.expect(not (gone or lost), "the ledger and the audit are whole")

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """Seven coordinators become three while one is away. Then all crash, and the store and two coordinators' disks are lost.
 
 Only `ebb recover` can end the wait, so `status` must name it, and the runbook says to use it only then.

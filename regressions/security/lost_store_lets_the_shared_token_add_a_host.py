@@ -5,7 +5,6 @@ An installation comes from 735e710f (EBB_SHARED_TOKEN) by the changelog's steps,
 back still has the old token, and joins under a new name. The admin then revokes `shared`. With `--control` the store stays.
 """
 
-# Expected to fail: with no store, no host's address is known, so the old token counts from any.
 import re
 
 import harness

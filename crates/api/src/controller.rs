@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub const CONTROLLER_PATH: &str = "/rpc/v1/controller";
 /// Where controllers post their Raft messages.
 pub const PEER_PATH: &str = "/rpc/v1/peer";
+/// Where a controller gives the leader its [`Salvage`]. Releases before 0.6.1 have no such path.
+pub const SALVAGE_PATH: &str = "/rpc/v1/salvage";
 /// On each answer of a replicated orchestrator: the addresses of all controllers, the sender's first. A client that
 /// knows of any repeats them in its requests.
 pub const CONTROLLERS_HEADER: &str = "ebb-controllers";
@@ -63,6 +65,13 @@ pub struct ControllerLog {
     pub is_copy: bool,
     #[serde(default)]
     pub has_counted_copies: bool,
+}
+
+/// The ledgers and the audit in the logs that a controller has set aside.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Salvage {
+    pub records: Vec<(ebb_protocol::ClusterId, crate::Record)>,
+    pub audit: Vec<crate::AuditRow>,
 }
 
 /// What `ebb up --from-copy` says of an installation.

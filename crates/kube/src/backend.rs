@@ -34,6 +34,9 @@ pub trait Backend: Clone + Send + Sync + 'static {
     /// Fails unless the caller meets this need.
     fn permit(&self, need: &Need) -> impl Future<Output = Result<()>> + Send;
 
+    /// Fails if a request that is made now is unlikely to be saved, or an earlier one is still unsaved.
+    fn check_can_save(&self) -> impl Future<Output = Result<()>> + Send;
+
     /// Runs the command if the caller may.
     fn command(&self, command: Command, dry_run: bool) -> impl Future<Output = Result<Outcome>> + Send;
 }

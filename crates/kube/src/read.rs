@@ -96,6 +96,15 @@ fn may_be_a_drain(headers: &HeaderMap) -> bool {
     command.is_none_or(|command| command.ends_with(" drain"))
 }
 
+/// `kubectl cordon` and `uncordon` exit 0 whatever becomes of their change, and fail only if they can't read the node.
+async fn refuse_unsaved_cordon(kind: Kind, app: &impl Backend, headers: &HeaderMap) -> Answer<()> {
+    let command = headers.get("kubectl-command").and_then(|command| command.to_str().ok());
+    if kind == Kind::Node && command.is_some_and(|it| it.ends_with(" cordon") || it.ends_with(" uncordon")) {
+        app.check_can_save().await?;
+    }
+    Ok(())
+}
+
 fn wants_table(headers: &HeaderMap) -> bool {
     headers
         .get(header::ACCEPT)
@@ -109,6 +118,7 @@ pub async fn get<B: Backend>(
     Path(name): Path<String>,
     headers: HeaderMap,
 ) -> Answer {
+    refuse_unsaved_cordon(kind, &app, &headers).await?;
     let version = app.objects().version;
     let item = conditions::complete(&app, kind, &name).await?;
     // Not at the gate, since `kubectl apply` creates a cluster only once it has been told that there is none.
@@ -130,6 +140,7 @@ pub async fn list<B: Backend>(
     Query(options): Query<ListOptions>,
     headers: HeaderMap,
 ) -> Answer<Response> {
+    refuse_unsaved_cordon(kind, &app, &headers).await?;
     let (selector, table) = (Selector::parse(&options)?, wants_table(&headers));
     if matches!(options.watch.as_str(), "true" | "1") {
         let watcher = Watcher { app, kind, selector, table, version: 0, statuses: BTreeMap::new() };

@@ -310,11 +310,10 @@ impl Observer {
         accounts.map(|(member, (_, it))| (*member, it.abstention.clone())).collect()
     }
 
-    /// Everyone whom a member took for a coordinator, since the last answer of a leader.
-    pub fn named_coordinators(&self, cluster: ClusterId) -> BTreeSet<MemberId> {
+    /// By what members have said since the last answer of a leader.
+    pub fn stranded_coordinators(&self, cluster: ClusterId) -> Option<BTreeSet<MemberId>> {
         let probed = self.probed();
-        let accounts = probed.get(&cluster).into_iter().flat_map(BTreeMap::values);
-        accounts.flat_map(|(_, it)| &it.coordinators).copied().collect()
+        probe::stranded_coordinators(&probed.get(&cluster)?.iter().map(|(id, (_, it))| (*id, it)).collect())
     }
 
     fn probed(&self) -> MutexGuard<'_, BTreeMap<ClusterId, Accounts>> {

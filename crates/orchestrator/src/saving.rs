@@ -5,9 +5,9 @@ use std::{
     time::Duration,
 };
 
-use ebb_api::{Objects, RecordKey, Reply, Request, Serial, Uid};
+use ebb_api::{Error, HEARTBEAT, Objects, RecordKey, Reply, Request, Serial, Uid, highest_serial};
 use ebb_protocol::COPIES;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     lookup::{absent_keepers, advice_on_keepers},
@@ -39,20 +39,15 @@ impl Service {
         })?;
         let (began, reports, mut saved) =
             (Instant::now(), self.relay.reports(), self.relay.saved.subscribe());
-        let can_save = |objects: &Objects| {
+        let may_yet_be_saved = |objects: &Objects| {
             let is_up = |name: &str| {
                 objects.hosts.get(name).is_some_and(|host| host.ready)
                     && (began.elapsed() < SILENCE || self.relay.has_reported_since(name, &reports))
             };
-            // While enough keepers are left to agree to it, another host of its zone soon replaces a silent one.
-            let up = objects.hosts.values().filter(|host| is_up(&host.metadata.name));
-            let zones = BTreeSet::from_iter(up.map(|host| &host.zone));
-            let has_stand_in =
-                |name: &str| objects.hosts.get(name).is_some_and(|it| zones.contains(&it.zone));
-            objects.keepers().is_some_and(|it| it.is_write_quorum(is_up) && it.have_saved(has_stand_in))
+            can_save(objects, is_up)
         };
         while !self.feed.read().objects.is_saved(serial, &saved.borrow_and_update()) {
-            if began.elapsed() >= PATIENCE || !can_save(&self.feed.read().objects) {
+            if began.elapsed() >= PATIENCE || !may_yet_be_saved(&self.feed.read().objects) {
                 return Err(unsaved(format!(
                     "it outlives the orchestrator's store only once hosts in {COPIES} zones have saved this{}",
                     advice_on_laggards(&self.feed.read().objects, serial, &saved.borrow())
@@ -61,6 +56,35 @@ impl Service {
             let _ = timeout(LOOK_AGAIN, saved.changed()).await;
         }
         self.issuer.note_hosts().await.map_err(|error| unsaved(error.message))
+    }
+
+    /// Fails unless the keepers have saved every request so far, and enough of them report now to save another. That takes up
+    /// to a heartbeat, so a yes stands for as long again.
+    pub async fn check_keepers_can_save(&self) -> ebb_api::Result<()> {
+        let last_yes = || self.keepers_answered_at.lock().expect("a panic ends the process");
+        let (began, reports) = (Instant::now(), self.relay.reports());
+        let is_fresh = last_yes().is_some_and(|at| at.elapsed() < HEARTBEAT);
+        let serial = highest_serial(self.feed.read().objects.records.values());
+        loop {
+            {
+                let (objects, saved) = (&self.feed.read().objects, self.relay.saved.borrow());
+                let is_up = |name: &str| is_fresh || self.relay.has_reported_since(name, &reports);
+                let do_answer = can_save(objects, is_up);
+                if do_answer && self.currency.is_established() && objects.is_saved(serial, &saved) {
+                    if !is_fresh {
+                        *last_yes() = Some(Instant::now());
+                    }
+                    return Ok(());
+                }
+                if began.elapsed() >= if do_answer { PATIENCE } else { SILENCE } {
+                    return Err(Error::failed(format!(
+                        "too few of the hosts that keep requests answer, so this would not be saved{}",
+                        advice_on_keepers(objects)
+                    )));
+                }
+            }
+            sleep(LOOK_AGAIN).await;
+        }
     }
 
     /// Asks whether a folder may go, as soon as the keepers have saved what the answer rests on. A destruction that empties
@@ -104,6 +128,14 @@ impl Service {
             )
         })
     }
+}
+
+fn can_save(objects: &Objects, is_up: impl Fn(&str) -> bool) -> bool {
+    // While enough keepers are left to agree to it, another host of its zone soon replaces a silent one.
+    let up = objects.hosts.values().filter(|host| is_up(&host.metadata.name));
+    let zones = BTreeSet::from_iter(up.map(|host| &host.zone));
+    let has_stand_in = |name: &str| objects.hosts.get(name).is_some_and(|it| zones.contains(&it.zone));
+    objects.keepers().is_some_and(|it| it.is_write_quorum(&is_up) && it.have_saved(has_stand_in))
 }
 
 /// The newest record that must be saved before a tombstone's folder goes. `None` if saving alone wouldn't let it go.

@@ -67,6 +67,8 @@ pub struct Service {
     /// Whether the store has heard of any `ebb up --from-copy`.
     pub are_copies_counted: tokio::sync::watch::Sender<bool>,
     pub programs_asked_for: crate::upgrades::AskedFor,
+    /// When [`Service::check_keepers_can_save`] last heard them.
+    pub keepers_answered_at: std::sync::Mutex<Option<tokio::time::Instant>>,
 }
 
 impl Service {
@@ -82,6 +84,7 @@ impl Service {
             inquiries: Inquiries::default(),
             relay: Relay::default(),
             programs_asked_for: Default::default(),
+            keepers_answered_at: Default::default(),
             operator: OperatorProgress::new(),
             currency: crate::access::Currency::new(),
             roll: crate::access::Roll::new(std::time::Instant::now()).into(),
@@ -372,12 +375,9 @@ impl Service {
         let state = &mut snapshot.cluster.state;
         // A new store learns who the coordinators are from their leader, and without their logs they elect none.
         if state.coordinators.is_empty() && !state.presumed && observed.is_none() {
-            let named = self.observer.named_coordinators(snapshot.cluster.id);
-            let abstaining =
-                leaderless.iter().filter(|(member, why)| why.is_some() && named.contains(member));
-            if 2 * abstaining.count() > named.len() {
-                state.coordinators = Vec::from_iter(named);
-            }
+            state
+                .coordinators
+                .extend(self.observer.stranded_coordinators(snapshot.cluster.id).into_iter().flatten());
         }
         let last_seen = self.observer.last_seen(snapshot.cluster.id);
         let unseen = || snapshot.hosts.iter().filter(|(name, _)| !self.relay.has_joined(name));

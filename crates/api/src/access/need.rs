@@ -96,6 +96,8 @@ impl Request {
             | Request::NoteShown { .. }
             | Request::NoteUsersSaved { .. }
             | Request::Audit { .. }
+            | Request::ShowStranger(_)
+            | Request::KeepSalvage { .. }
             | Request::BeginCopy(_)
             | Request::Convert(_)
             | Request::CheckRecords => Need::new(Controller, "control"),

@@ -41,6 +41,10 @@ impl Link {
         decode(&exchange(self, &[], CONTROLLER_PATH, &ControllerCall::Inspect, TIMEOUT).await.body?)
     }
 
+    pub async fn salvage(&self) -> Result<crate::Salvage> {
+        decode(&exchange(self, &[], crate::SALVAGE_PATH, &(), TIMEOUT).await.body?)
+    }
+
     /// For a controller, which keeps up with the others whether or not any leads.
     pub async fn share(&self) -> Result<SharedIdentity> {
         decode(&exchange(self, &[], CONTROLLER_PATH, &ControllerCall::Share, TIMEOUT).await.body?)

@@ -48,7 +48,21 @@ impl Service {
     }
 
     pub(super) fn note_new_gateway_token(&self, token: &str) {
-        self.roll().note_new_token(TokenId::of(&Verifier::of(token)), Instant::now());
+        self.roll().note_new_token(TokenId::of(&Verifier::of(token)));
+    }
+
+    /// For a command that has changed the cluster's users. `status` has no such warning, since it would never end for a
+    /// gateway that was stopped for good.
+    pub(super) fn warning_of_silent_gateways(&self, cluster: &str) -> Option<String> {
+        let users = self.users_with_tokens(|it| it == cluster).pop()?;
+        let silent = self.roll().silent_behind(&users, Instant::now());
+        (!silent.is_empty()).then(|| {
+            format!(
+                "silent local gateways keep the earlier users and passwords, if they still run: {}; revoke their \
+                 tokens if that matters",
+                words::list(silent)
+            )
+        })
     }
 
     /// In words, those that may trust other authorities than these.

@@ -7,17 +7,19 @@ mod tokens;
 mod users;
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use crate::core::policy;
 use ebb_api::{
-    AuditOutcome, AuditRow, Caller, Command, Error, ErrorKind, Grant, Need, Outcome, Request, Result,
-    Selection, TokenCommand, UpgradeCommand,
+    AuditOutcome, Caller, Command, Error, ErrorKind, Grant, Need, Outcome, Request, Result, Selection,
+    TokenCommand, UpgradeCommand,
 };
 pub use roll::Roll;
 pub use tokens::{Currency, HomeTokens};
 
 use crate::{core::Author, service::Service};
+
+/// No token or host can have this name.
+const UNKNOWN_TOKEN: &str = "(unknown)";
 
 /// A caller's dealings with the leader.
 pub struct Access<'a> {
@@ -29,12 +31,26 @@ pub struct Access<'a> {
 impl Access<'_> {
     /// A denial is in the audit by the time that it returns.
     pub async fn permit(&self, need: &Need) -> Result<Grant> {
-        let (grant, validity) = self.identify(&need.right).await?;
+        let identified = self.identify(&need.right).await;
+        if identified.is_err() {
+            self.audit_unknown_token(need).await;
+        }
+        let (grant, validity) = identified?;
         let verdict = validity.and_then(|()| policy::check(&grant, need, &self.service.feed.read().objects));
         if let Some(denial) = verdict.as_ref().err().filter(|it| it.kind != ErrorKind::Fenced) {
             self.audit(&grant, need, AuditOutcome::Denied, Some(denial)).await?;
         }
         verdict.map(|()| grant)
+    }
+
+    /// Anyone can cause these rows, so all of them are one series, which gains one a minute at most and has none of the
+    /// caller's words. A store that has yet to read the keepers can't tell which tokens are unknown.
+    async fn audit_unknown_token(&self, need: &Need) {
+        if self.service.currency.is_established() && self.service.issuer.is_denial_news(UNKNOWN_TOKEN) {
+            let need = Need::new(need.right.clone(), "connect").of("others in the next minute get no row");
+            let (who, outcome) = (UNKNOWN_TOKEN.into(), AuditOutcome::Denied);
+            let _ = self.service.request(Request::Audit { who, need, outcome }).await;
+        }
     }
 
     /// For a call whose end this leader may not see.
@@ -127,6 +143,11 @@ impl Access<'_> {
             let behind =
                 futures::future::join_all(changed.iter().map(|it| self.service.await_users(it))).await;
             outcome.warnings.extend(behind.into_iter().flatten());
+            if !matches!(command.inner(), Command::Token(_)) {
+                outcome
+                    .warnings
+                    .extend(changed.iter().filter_map(|it| self.service.warning_of_silent_gateways(it)));
+            }
             self.service.note_last_revocation().await;
         }
         match &outcome {
@@ -167,15 +188,5 @@ fn narrow(command: &mut Command, selector: String) {
             *clusters = Selection::Labelled(selector)
         }
         _ => {}
-    }
-}
-
-impl Service {
-    /// Oldest first.
-    pub fn audit_rows(&self, since: Option<Duration>) -> Vec<AuditRow> {
-        let (view, start) = (self.feed.read(), since.and_then(|it| self.feed.now().checked_sub(it).ok()));
-        let mut entries = Vec::from_iter(view.audit.values().filter(|it| Some(it.row.at) >= start));
-        entries.sort_by_key(|entry| entry.version);
-        entries.into_iter().map(|entry| entry.row.clone()).collect()
     }
 }

@@ -8,6 +8,7 @@ mod call_back;
 mod copies;
 mod peers;
 mod runner;
+mod salvage;
 mod term;
 
 use std::{

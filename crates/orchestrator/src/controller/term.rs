@@ -53,7 +53,8 @@ impl Term {
         let duties = async move {
             tokio::select! {
                 never = service.move_stalled_operators(operator_timeout) => never,
-                never = controller.count_copies(&service) => never,
+                never = controller.clone().count_copies(&service) => never,
+                never = controller.gather_salvage(&service), if number.is_some() => never,
                 never = service.record_state_changes() => never,
                 never = service.establish_currency(|| controllers.borrow().rows.iter().any(|it| !it.ready)) => never,
                 never = list_endpoints(&service, &controllers) => never,

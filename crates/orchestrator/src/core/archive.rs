@@ -40,6 +40,16 @@ impl Page {
         }
     }
 
+    /// It ends at 0, so it stands for no record of the live ledger, in this release or the last.
+    pub(super) fn of_salvage(cluster: ClusterId, records: &[Record]) -> Page {
+        Page { end: 0, destroyed: Vec::new(), ..Page::pack(cluster, 0, records) }
+    }
+
+    /// Whether it holds what only a controller's set-aside log had. A cluster has one such page at most.
+    pub fn is_salvage(&self) -> bool {
+        self.end == 0
+    }
+
     pub fn unpack(&self) -> Result<Vec<Record>> {
         let unpack = || {
             let json =

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Entry, Transaction, select};
 
-const ROWS_PER_SERIES: u64 = 1000;
+pub const ROWS_PER_SERIES: u64 = 1000;
 /// Of a call that didn't succeed, whose names may be made up.
 const MOST_CLUSTERS: usize = 100;
 const LONGEST_NAME: usize = 100;
@@ -29,7 +29,7 @@ impl AuditEntry {
     }
 }
 
-fn series(AuditRow { who, action, cluster, outcome, .. }: &AuditRow) -> String {
+pub fn series(AuditRow { who, action, cluster, outcome, .. }: &AuditRow) -> String {
     let cluster = cluster.as_deref().filter(|_| *outcome == AuditOutcome::Ok).unwrap_or_default();
     format!("{who}/{action}/{outcome}/{cluster}")
 }
@@ -59,6 +59,16 @@ impl super::Core {
 }
 
 impl Transaction<'_> {
+    /// Each keeps the version that it is given.
+    pub(super) fn add_earlier_rows(&mut self, rows: Vec<(u64, AuditRow)>) {
+        let mut counts = self.core.audit_counts.clone();
+        for (version, row) in rows {
+            let count = counts.entry(series(&row)).or_default();
+            self.save(Entry::Audit(AuditEntry { row, version, number: *count }));
+            *count += 1;
+        }
+    }
+
     /// One row for each cluster that the call concerns, or else one for the call.
     pub(super) fn audit(&mut self, who: &str, need: &Need, outcome: AuditOutcome) {
         let cut = |text: &str, most| String::from_iter(text.chars().take(most));

@@ -62,9 +62,10 @@ pub use self::observations::{Evidence, Observations};
 pub use self::selection::select;
 pub(crate) use agents::not_joined;
 pub use archive::Page;
-pub(crate) use audit::{AuditEntry, clusters_in};
+pub(crate) use audit::{AuditEntry, ROWS_PER_SERIES, clusters_in, series};
 pub(crate) use clocks::{TIED_CLOCKS, credential_time};
 pub use commands::clusters_to_observe;
+pub(crate) use conversion::ADDS_NO_HOST;
 use ebb_api::{
     Cluster, Grave, Objects, Release, Reply, Request, Result, RootKey, Secret, Serial, Uid, highest_serial,
 };
@@ -159,6 +160,7 @@ pub struct Core {
     /// Of the certificates with which they joined.
     generations: BTreeMap<String, u64>,
     converting: conversion::Converting,
+    strangers: conversion::Strangers,
     /// Hosts that have joined with unsigned records which are newer than the store's.
     unsigned: BTreeSet<String>,
     /// When the operator last failed on each host.
@@ -204,6 +206,7 @@ impl Core {
             heard: BTreeMap::new(),
             generations: BTreeMap::new(),
             converting: Default::default(),
+            strangers: Default::default(),
             unsigned: BTreeSet::new(),
             operator_failures: BTreeMap::new(),
             last_operator_host: None,
@@ -368,6 +371,14 @@ impl Transaction<'_> {
                 self.audit(&who, &need, outcome);
                 None
             }
+            Request::KeepSalvage { ledgers, audit } => {
+                ledgers
+                    .iter()
+                    .for_each(|(id, records)| self.save(Entry::Page(Page::of_salvage(*id, records))));
+                self.add_earlier_rows(audit);
+                None
+            }
+            Request::ShowStranger(join) => return Err(self.turn_stranger_away(&join)),
             Request::Convert(asked) => Some(Reply::Outcome(self.convert(&asked)?)),
             Request::CheckRecords => self.settle_clocks().map(|()| None)?,
             Request::BeginCopy(copied) => {

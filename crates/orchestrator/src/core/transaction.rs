@@ -88,7 +88,7 @@ impl<'a> Transaction<'a> {
     fn name_its_cluster(&self, entry: &mut Entry) {
         let (name, id) = match entry {
             Entry::Event(it) => (&it.cluster, &mut it.cluster_id),
-            Entry::Audit(it) => (&it.row.cluster, &mut it.row.cluster_id),
+            Entry::Audit(it) if it.version == self.version() => (&it.row.cluster, &mut it.row.cluster_id),
             _ => return,
         };
         *id = name.as_ref().map(|name| self.objects().clusters.get(name).map(|it| it.id).unwrap_or_default());

@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, RwLock, RwLockReadGuard},
 };
 
-use ebb_api::{Change, Cluster, Cursor, Event, Objects, Record, RecordKey, Result};
+use ebb_api::{AuditRow, Change, Cluster, Cursor, Event, Objects, Record, RecordKey, Result};
 use ebb_protocol::ClusterId;
 use tokio::sync::watch;
 
@@ -39,6 +39,7 @@ pub struct View {
     pub graves: BTreeMap<ClusterId, ebb_api::Grave>,
     /// Of all ledgers, each one's in order.
     pages: Vec<Arc<Page>>,
+    salvage: BTreeMap<ClusterId, Arc<Page>>,
     boot: u64,
     clock: WallClock,
     /// The clusters as hosts are sent them.
@@ -56,11 +57,12 @@ impl Feed {
     /// `history` is the stored events, audit, pages and graves, in key order.
     pub fn new(objects: Objects, history: Vec<Entry>, boot: u64, clock: WallClock) -> Self {
         let (mut events, mut pages, mut graves) = (Vec::new(), Vec::new(), BTreeMap::new());
-        let mut audit = BTreeMap::new();
+        let (mut audit, mut salvage) = (BTreeMap::new(), BTreeMap::new());
         for entry in history {
             match entry {
                 Entry::Event(event) => events.push(event),
                 Entry::Audit(entry) => drop(audit.insert(entry.key(), entry)),
+                Entry::Page(page) if page.is_salvage() => drop(salvage.insert(page.cluster, page.into())),
                 Entry::Page(page) => pages.push(page.into()),
                 Entry::Grave(grave) => drop(graves.insert(grave.id, grave)),
                 _ => {}
@@ -77,6 +79,7 @@ impl Feed {
             audit,
             graves,
             pages,
+            salvage,
             boot,
             clock: clock.clone(),
             recent: VecDeque::new(),
@@ -120,8 +123,32 @@ impl Feed {
         self.published.send_replace(());
     }
 
-    /// Every record ever written. Pages are unpacked while the view is free for others.
+    /// Oldest first.
+    pub fn audit_rows(&self, since: Option<std::time::Duration>) -> Vec<AuditRow> {
+        let (view, start) = (self.read(), since.and_then(|it| self.now().checked_sub(it).ok()));
+        let mut entries = Vec::from_iter(view.audit.values().filter(|it| Some(it.row.at) >= start));
+        entries.sort_by_key(|entry| (entry.version, entry.row.at));
+        entries.into_iter().map(|entry| entry.row.clone()).collect()
+    }
+
+    /// Every record ever written. Those that were salvaged are placed among the others by their times.
     pub fn ledger(&self, cluster: ClusterId) -> Result<Vec<Record>> {
+        let (mut salvaged, mut all) = (self.salvaged(cluster)?.into_iter().peekable(), Vec::new());
+        for record in self.own_ledger(cluster)? {
+            all.extend(std::iter::from_fn(|| salvaged.next_if(|it| it.at < record.at)));
+            all.push(record);
+        }
+        all.extend(salvaged);
+        Ok(all)
+    }
+
+    pub fn salvaged(&self, cluster: ClusterId) -> Result<Vec<Record>> {
+        let page = self.read().salvage.get(&cluster).cloned();
+        page.map_or(Ok(Vec::new()), |it| it.unpack())
+    }
+
+    /// Pages are unpacked while the view is free for others.
+    fn own_ledger(&self, cluster: ClusterId) -> Result<Vec<Record>> {
         let (mut archived, mut unpacked) = (Vec::new(), 0);
         loop {
             let view = self.read();
@@ -223,6 +250,7 @@ impl View {
                 self.objects.version = version;
                 self.trim();
             }
+            Entry::Page(page) if page.is_salvage() => drop(self.salvage.insert(page.cluster, page.into())),
             Entry::Page(page) => {
                 self.objects.drop_records_before(page.cluster, page.end, &page.destroyed);
                 self.pages.push(page.into());

@@ -169,6 +169,13 @@ impl Replica {
         Ok(last.map(|last| SetAsideLog { last, rows }))
     }
 
+    /// The rows of such a log, without the entries that may never have taken effect.
+    pub fn read_committed(place: ControllerPlace, found: Recovered) -> Result<Rows, LogError> {
+        let mut replica = Self::new(Time::ZERO, place, 0, 0, found, &[])?;
+        replica.advance(Time::ZERO);
+        Ok(replica.quorum.machine().rows.clone())
+    }
+
     /// Only for the lone controller that stored these rows, when a second is added.
     pub fn found(&mut self, now: Time, rows: Rows) {
         self.quorum.found(now, State::of(rows).led_by(self.place));

@@ -56,7 +56,7 @@ impl App {
     }
 
     pub(super) fn audit(&self, since: Option<std::time::Duration>) -> Vec<AuditRow> {
-        let mut rows = self.service.audit_rows(since);
+        let mut rows = self.service.feed.audit_rows(since);
         rows.retain_mut(|it| self.may_see(&it.cluster, it.cluster_id.take(), it.at));
         rows
     }

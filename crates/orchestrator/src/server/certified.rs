@@ -33,6 +33,10 @@ pub struct Shown {
 #[derive(Clone, Copy)]
 pub struct Expired;
 
+/// Marks an [`Applicant`] whose token is the shared one, with the address that it calls from.
+#[derive(Clone, Copy)]
+pub struct BySharedToken(pub IpAddr);
+
 /// Of a host's certificate.
 #[derive(Clone, Copy)]
 pub struct Generation(pub u64);

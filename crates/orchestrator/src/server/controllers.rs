@@ -11,7 +11,8 @@ use axum::{
     routing::post,
 };
 use ebb_api::{
-    CONTROLLER_PATH, Caller, ControllerCall, LONG_POLL, Need, PEER_PATH, Result, Right, VERSION_HEADER,
+    CONTROLLER_PATH, Caller, ControllerCall, LONG_POLL, Need, PEER_PATH, Result, Right, SALVAGE_PATH,
+    VERSION_HEADER,
 };
 use tokio::time::timeout;
 
@@ -26,11 +27,15 @@ const LARGEST_PEER_BODY: usize = 1 << 30;
 
 pub fn routes(front: &Arc<Front>) -> Routes {
     let peer = post(peer).layer(DefaultBodyLimit::max(LARGEST_PEER_BODY));
-    Routes::default().route(CONTROLLER_PATH, by_body, post(call).with_state(front.clone())).route(
-        PEER_PATH,
-        |_| Need::new(Right::Controller, "control"),
-        peer.with_state(front.clone()),
-    )
+    let control = |_: &str| Need::new(Right::Controller, "control");
+    Routes::default()
+        .route(CONTROLLER_PATH, by_body, post(call).with_state(front.clone()))
+        .route(PEER_PATH, control, peer.with_state(front.clone()))
+        .route(SALVAGE_PATH, control, post(salvage).with_state(front.clone()))
+}
+
+async fn salvage(State(front): State<Arc<Front>>) -> Response {
+    front.controller.clone().salvage().await.map_or_else(failure, json)
 }
 
 async fn peer(State(front): State<Arc<Front>>, body: Bytes) -> Response {

@@ -12,11 +12,11 @@ use axum::{
     response::Response,
     routing::MethodRouter,
 };
-use ebb_api::{Caller, Error, ErrorKind, Need, Result, Right};
+use ebb_api::{Caller, CallerRole, Error, ErrorKind, Need, Result, Right};
 use ebb_protocol::users::Verifier;
 
 use super::app::{Front, LARGEST_BODY};
-use super::certified::Applicant;
+use super::certified::{Applicant, BySharedToken, Shown};
 use super::{leader, listen};
 
 /// Of the `{name}` in a route's path, which is empty if it has none.
@@ -65,19 +65,20 @@ async fn pass(
     let name = Path::<String>::from_request_parts(&mut head, &()).await;
     let need = need(name.as_ref().map_or("", |name| name));
     let admit = async {
-        let caller = caller_of(&head)?;
+        let (caller, mut is_by_shared_token) = (caller_of(&head)?, false);
         if let Some(applicant) = head.extensions.get::<Applicant>() {
             let sponsor = leader::admit(&front, &Caller::Bearer(applicant.token.clone()), &by_body("")).await;
             // Its agent then tries the token that it has now.
-            sponsor.map_err(|error| match error.kind {
+            let sponsor = sponsor.map_err(|error| match error.kind {
                 ErrorKind::Refused => Error::new(ErrorKind::Unauthorized, error.message),
                 _ => error,
             })?;
+            is_by_shared_token = sponsor.role == CallerRole::Shared;
             applicant.check(&need)?;
         }
-        Ok((leader::admit(&front, &caller, &need).await?, caller))
+        Ok((leader::admit(&front, &caller, &need).await?, caller, is_by_shared_token))
     };
-    let (grant, caller) = match admit.await {
+    let (grant, caller, is_by_shared_token) = match admit.await {
         Ok(admitted) => admitted,
         Err(error) => return failure(error),
     };
@@ -90,6 +91,9 @@ async fn pass(
     }
     if need.right == Right::Connect && !grant.has(&Right::AnyHost) {
         body = Body::new(http_body_util::Limited::new(body, LARGEST_BODY));
+    }
+    if let Some(shown) = head.extensions.get::<Arc<Shown>>().filter(|_| is_by_shared_token) {
+        head.extensions.insert(BySharedToken(shown.source));
     }
     head.extensions.insert(caller);
     head.extensions.insert(grant);

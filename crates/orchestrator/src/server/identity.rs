@@ -62,14 +62,12 @@ async fn answer(app: &App, call: IdentityCall, source: IpAddr, is_expired: bool)
         )));
     }
     // An agent gives its version when it first joins with an identity.
-    // A lost store can't know which hosts there were, and a conversion shows a person those that it reads.
+    // A lost store can't know which hosts there were, so such a host's join waits for a person to confirm it.
     let is_old = known.map_or(ebb_release::is_converting(&app.controller.home), |it| {
         it.version.is_none() && !it.forgotten && is_from(source, it.ip)
     });
     if app.grant.role == CallerRole::Shared && !(is_old && trust.generation_of(&host) == 0) {
-        return Err(Error::refused(
-            "the token from before the upgrade adds no host; make one with `ebb token create NAME --role join`",
-        ));
+        return Err(Error::refused(crate::core::ADDS_NO_HOST));
     }
     issuer.issue(&host, sponsor, &application, trust, service.clock()).map(json)
 }

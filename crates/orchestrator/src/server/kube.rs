@@ -117,6 +117,10 @@ impl Backend for App {
         self.access().permit(need).await.map(drop)
     }
 
+    async fn check_can_save(&self) -> Result<()> {
+        self.service.check_keepers_can_save().await
+    }
+
     async fn command(&self, command: Command, dry_run: bool) -> Result<Outcome> {
         self.access().command(command, dry_run).await
     }

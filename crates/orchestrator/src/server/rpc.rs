@@ -9,13 +9,13 @@ use axum::response::Response;
 use axum::routing::post;
 use axum::{Extension, Json};
 use ebb_api::{
-    Change, ClusterRow, Error, Filter, GatewayReport, Need, QUERY_PATH, Query, REQUEST_PATH, Reply, Request,
-    Result, Right, Status, VolumeRow, in_member_order,
+    Change, ClusterRow, Error, Filter, GatewayReport, Join, Need, QUERY_PATH, Query, REQUEST_PATH, Reply,
+    Request, Result, Right, Status, VolumeRow, in_member_order,
 };
 use ebb_protocol::format::{Feature, Features};
 
 use super::app::App;
-use super::certified::{Applicant, Generation};
+use super::certified::{Applicant, BySharedToken, Generation};
 use super::gate::{Routes, by_body};
 use super::replies::{failure, json, unreadable};
 use super::retired;
@@ -38,6 +38,7 @@ async fn request(
     Extension(app): Extension<App>,
     generation: Option<Extension<Generation>>,
     applicant: Option<Extension<Applicant>>,
+    shared: Option<Extension<BySharedToken>>,
     headers: HeaderMap,
     body: Result<Json<Request>, JsonRejection>,
 ) -> Response {
@@ -60,7 +61,14 @@ async fn request(
                 if let Some(applicant) = applicant.as_ref().filter(|_| !matches!(request, Request::Join(_))) {
                     applicant.check(&need)?;
                 }
-                let reply = app.access().perform(need, app.service.request(request)).await;
+                let work = async {
+                    let request = match (request, shared) {
+                        (Request::Join(join), Some(Extension(it))) => join_by_shared_token(&app, join, it)?,
+                        (request, _) => request,
+                    };
+                    app.service.request(request).await
+                };
+                let reply = app.access().perform(need, work).await;
                 if let (Some(Extension(applicant)), Ok(Reply::Version(_))) = (applicant, &reply) {
                     applicant.admit(&app.service.issuer);
                 }
@@ -69,6 +77,15 @@ async fn request(
         }
     };
     reply.await.map_or_else(failure, json)
+}
+
+/// In a conversion that token buys a certificate for any name that the store lacks, so the join is judged too.
+fn join_by_shared_token(app: &App, join: Join, BySharedToken(source): BySharedToken) -> Result<Request> {
+    match app.service.feed.read().objects.hosts.get(&join.host) {
+        Some(known) if ebb_identity::is_from(source, known.ip) => Ok(Request::Join(join)),
+        Some(_) => Err(Error::refused(crate::core::ADDS_NO_HOST)),
+        None => Ok(Request::ShowStranger(join)),
+    }
 }
 
 async fn query(

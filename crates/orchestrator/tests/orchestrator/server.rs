@@ -235,6 +235,18 @@ async fn only_the_token_opens_the_api() {
 }
 
 #[tokio::test]
+async fn unknown_tokens_are_audited_but_once_a_minute() {
+    let (running, began) = (Running::start().await, std::time::Instant::now());
+    for guess in 0..20 {
+        assert_eq!(running.plain(&format!("GET /metrics?key=guess-{guess}")).await, "401");
+    }
+    let rows = running.client.audit(None).await.unwrap();
+    let unknown = rows.iter().filter(|it| it.who == "(unknown)" && it.outcome == AuditOutcome::Denied);
+    assert!((1..=1 + began.elapsed().as_secs() / 60).contains(&(unknown.count() as u64)), "{rows:?}");
+    assert!(!format!("{rows:?}").contains("guess"));
+}
+
+#[tokio::test]
 async fn without_tls_there_is_only_the_page_and_only_with_its_key() {
     let running = Running::start().await;
     let key = std::fs::read_to_string(running.home.viewer_key_file()).unwrap();

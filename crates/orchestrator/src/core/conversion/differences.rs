@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ebb_api::{ClusterRecord, Join, RecordKey, RequestRecord, RootKey, Subject, words};
 use serde_json::Value;
 
+use super::strangers::Places;
 use crate::core::Transaction;
 use crate::core::provenance::records_in;
 
@@ -86,10 +87,10 @@ impl Differences {
         found
     }
 
-    /// Stands for exactly these records, and no host can work it out. `None` if there is nothing to confirm.
-    pub fn code(&self, key: &RootKey) -> Option<String> {
-        let text = format!("conversion {} {}", json(&self.records), self.warnings.len());
-        (!self.lines.is_empty()).then(|| key.word(&text)[..12].into())
+    /// Stands for exactly these records and strangers, and no host can work it out. `None` if there is nothing to confirm.
+    pub fn code(&self, strangers: &Places, key: &RootKey) -> Option<String> {
+        let text = format!("conversion {} {} {}", json(&self.records), self.warnings.len(), json(strangers));
+        (!self.lines.is_empty() || !strangers.is_empty()).then(|| key.word(&text)[..12].into())
     }
 }
 

@@ -8,6 +8,7 @@
 //! Nothing is stored before that transaction, so an interrupted conversion reads the hosts again.
 
 mod differences;
+mod strangers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +19,8 @@ use ebb_api::{
 use ebb_protocol::{COPIES, Time};
 
 use self::differences::Differences;
+pub use self::strangers::ADDS_NO_HOST;
+pub(super) use self::strangers::Strangers;
 use super::provenance::records_in;
 use super::specs::Asker;
 use super::{Core, Observations, Transaction};
@@ -107,23 +110,27 @@ impl Transaction<'_> {
             signed.iter().filter_map(RequestRecord::upgrade).any(|it| it.stage == UpgradeStage::Finalized);
         signed.retain(|it| !self.is_left_behind(it));
         let differences = Differences::find(self, if are_all_signed { &[] } else { &joins }, &signed);
-        if let Some(code) = differences.code(&self.core.settings.root_key)
-            && !asked.confirmed.contains(&code)
-        {
+        let (strangers, read) = (self.core.strangers.among(&joins), joins.iter().map(|it| it.host.as_str()));
+        let read = Vec::from_iter(read).join(", ");
+        let code_of = |hosts: &_| differences.code(hosts, &self.core.settings.root_key);
+        let is_confirmed = |hosts: &_| code_of(hosts).is_none_or(|code| asked.confirmed.contains(&code));
+        let Some(confirmed) = self.core.strangers.confirmed(&strangers, is_confirmed) else {
+            let code = code_of(&strangers::places(&strangers)).unwrap_or_default();
+            let lines = [differences.lines, self.core.strangers.list(&strangers)].concat();
             return Err(Error::refused(format!(
                 "hosts hold requests that the store lacks, so it was lost or is old. They are unsigned, so a host \
-                 may have forged them:\n{}\nThese hosts were read: {}. If each line is as you expect, repeat the \
+                 may have forged them:\n{}\nThese hosts were read: {read}. If each line is as you expect, repeat the \
                  command with `--confirm {code}`. To leave out what some hosts say, add `--without HOST,...`",
-                differences.lines.join("\n"),
-                Vec::from_iter(joins.iter().map(|it| it.host.as_str())).join(", "),
+                lines.join("\n"),
             )));
-        }
+        };
 
         let Differences { records, mut warnings, .. } = differences;
         let records = [signed, records].concat();
         let users = self.users_in_circulation(&records);
         self.adopt_records(&Join { records, ..Join::new("the keepers", "") });
         self.outrank_lost_users(users);
+        warnings.extend(self.list_strangers(&strangers, &confirmed));
         if !has_arrived(self) {
             self.cancel_upgrades()?;
             warnings.extend(self.fail_restores());
