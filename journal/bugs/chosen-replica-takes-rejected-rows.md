@@ -12,6 +12,8 @@ A mend took a whole page of 1 MiB from the other replica, from the hole on, in p
 
 Keys that only this replica has are found by reading each run on, after the bad block. This applies to every mend, since a replica's own rows are never worse. It costs a lookup for each row of a page with a hole, on the mend's thread, which wasn't timed.
 
-A key in the bad block itself can only come from a rejected replica. A key that no other replica has is missed if it lies between the bad block and the next key that they have. `ebb recover` still takes whole pages.
+A key in the bad block itself can only come from a rejected replica. A key that no other replica has is missed if it lies between the bad block and the next key that they have.
 
-Tests: `chosen_replica_takes_rejected_rows`, and `a_mend_takes_from_a_replica_that_differs_only_the_keys_that_it_cannot_read`.
+`ebb recover` went on taking whole pages, since its salvage also rewrites the memtables, which the lookup left out. It now looks there first, so one rule serves both. That case was shown in the store's test, and not on real processes.
+
+Tests: `chosen_replica_takes_rejected_rows`, `a_mend_takes_from_a_replica_that_differs_only_the_keys_that_it_cannot_read`, and its twin `a_salvage_takes_...`.

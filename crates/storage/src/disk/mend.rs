@@ -51,7 +51,6 @@ pub type Mends = BTreeMap<ShardId, Mend>;
 pub struct Mender {
     pub subject: Subject,
     pub tree: Tree,
-    is_salvage: bool,
     cover: Option<Cover>,
     pages: mpsc::Receiver<RowPage>,
 }
@@ -72,7 +71,7 @@ impl Mender {
             let page = self.tree.rows(&from, self.subject.ranks.end, PAGE_BYTES).or_else(|bad| {
                 reporter.report(None, Report::Damaged(bad));
                 reporter.report(None, Report::ReachedHole(self.subject.clone(), from));
-                self.pages.recv().map(|page| if self.is_salvage { page } else { self.with_own_rows(page) })
+                self.pages.recv().map(|page| self.with_own_rows(page))
             });
             let Some(page) = page.ok().filter(|_| !is_closing()) else { return Ok(None) };
             let rows = page.rows.into_iter().map(|((rank, key), value)| Row::new(rank, key, Some(value)));
@@ -96,6 +95,10 @@ impl Mender {
             |place: &Place| place.0 < self.subject.ranks.end && next.as_ref().is_none_or(|it| place < it);
         let theirs = BTreeMap::from_iter(page.rows.iter().cloned());
         let mut places = BTreeSet::from_iter(theirs.keys().cloned());
+        for memtable in &self.tree.memtables {
+            let own = memtable.rows_from(from.0).map(|row| (row.rank, row.key));
+            places.extend(own.skip_while(|place| place < from).take_while(is_in_page));
+        }
         for run in &self.tree.runs {
             // After a bad block, the other replica's keys show where to go on.
             let mut start = Some(from.clone());
@@ -118,7 +121,9 @@ impl Mender {
             }
         }
         let row = |place: Place| {
-            let own = newest_value(self.tree.tables_for(place.0), &TableKey::new(place.0, &place.1));
+            let in_memory = self.tree.memtables.iter().find_map(|memtable| memtable.get(place.0, &place.1));
+            let in_runs = || newest_value(self.tree.tables_for(place.0), &TableKey::new(place.0, &place.1));
+            let own = in_memory.map_or_else(in_runs, Ok);
             let value = own.unwrap_or_else(|_| theirs.get(&place).cloned())?;
             Some((place, value))
         };
@@ -199,7 +204,7 @@ impl DiskStore {
         // A salvage may lack keys, so its tables must never pass for the shard as it was at some entry.
         let through = replica.flushed_entry().filter(|_| !is_salvage);
         let cover = through.map(|through| subject.cover_of_rows((EntryId::default(), through)));
-        self.jobs.mend(Mender { subject, tree, is_salvage, cover, pages: taken });
+        self.jobs.mend(Mender { subject, tree, cover, pages: taken });
     }
 
     /// The mend of the tree that the shard has now.

@@ -140,6 +140,37 @@ fn a_mend_takes_from_a_replica_that_differs_only_the_keys_that_it_cannot_read() 
 }
 
 #[test]
+fn a_salvage_takes_from_a_replica_that_differs_only_the_keys_that_it_cannot_read() {
+    let (home, other_home) = (Home::in_memory(), Home::in_memory());
+    let mut running = damaged(&home, SHARD, 7);
+    let in_memory = [(key(8), None), (key(9), Some(value(9, 4))), ("new".into(), Some(value(0, 4)))];
+    for (index, (key, value)) in (2 * KEYS + 1..).zip(in_memory) {
+        running.store.append(SHARD, &[put(at(1, index), key, value)]);
+    }
+    running.store.commit(SHARD, 2 * KEYS + 3);
+    let keys = || (0..KEYS).map(key).chain(["new".into(), "stray".into()]);
+    let before = Vec::from_iter(keys().map(|key| running.store.get(SHARD, key.as_bytes())));
+    // The other has as many entries, and another value for every key.
+    let mut other = other_home.open(LIMITS);
+    let theirs = (0..KEYS).chain(0..KEYS).map(|number| (key(number), Some(value(number, 3))));
+    write(&mut other, SHARD, theirs.chain(vec![("stray".into(), Some(value(0, 3))); 3]));
+    loop {
+        match running.store.salvage(SHARD, at(2, 2 * KEYS + 4)) {
+            SalvageProgress::Needs(from) => {
+                running.store.fill_hole(SHARD, other.store.rows(SHARD, &from, 1 << 20).unwrap())
+            }
+            SalvageProgress::Writing => drop(running.store.maintain()),
+            SalvageProgress::Ready(copy) => break running.store.install(SHARD, copy),
+            SalvageProgress::Impossible => panic!("the disk has room"),
+        }
+    }
+    for (key, before) in keys().zip(before) {
+        let expected = before.unwrap_or(Some(value(7, 3)));
+        assert!(running.store.get(SHARD, key.as_bytes()) == Ok(expected), "{key}");
+    }
+}
+
+#[test]
 fn a_split_leaves_the_hole_with_the_half_that_has_its_keys() {
     let (home, whole) = (Home::in_memory(), ShardId(0));
     let mut running = damaged(&home, whole, 7);
