@@ -80,5 +80,5 @@ The scrub and every copy check whole files, so they catch it.
 - If a block that no replica can read has a slot's receipts, writes to that slot get `UNCERTAIN`. Once `ebb recover` has given the block up, the receipts start again,
   so a request in doubt there gets `UNCERTAIN`. From then on, so does a gateway's first write to that slot if a failover leaves it in doubt.
 - At a start, blocks of the log that stay unreadable for 5 s [count as damage](bugs/wide-bad-stretch-costs-the-whole-copy.md). If no block of a segment reads, the member doesn't start.
-- If every replica has lost a frame, `ebb recover` goes as far as the first entry that no replica has. It can stop sooner, at a split or change of epoch that no manifest file has.
+- If every replica has lost a frame, `ebb recover` goes as far as the first entry that no replica has. A split or change of epoch that no manifest file has [no longer stops it](bugs/lost-split-frame-costs-keys.md), apart from the two cases that are left there.
 - A power cut can take about the last 30 s from a mirror. A segment begun with under 128 MiB free has none, and a full disk keeps records out of a manifest file.

@@ -46,7 +46,21 @@ These tables are still set aside, and `ebb export --from` reads them:
 - One that is damaged beyond its parity, and the runs above it.
 - A run that lacks a range, because a trim found none of the shard's rows in one of its tables, or that lies on a merge which left no row. A manifest that names either makes up for it. 0.6.1 [writes such labels again](bugs/recover-loses-tables-above-a-trimmed-run.md).
 
-Labels don't say how many older rows a run hides, so `DBSIZE` is too high for such a replica until it is merged.
+Those from before the finalize say nothing of their entries, so a discarded copy's can't be told from the last flush's. Nothing was built for them.
+
+### An attempt at the runs above a damaged table
+
+[The patch](attempts/chain-through-a-damaged-table.patch) keeps a damaged table in its chain if its label and end can be read, with a checksum that never fits. The replica then has a hole like any other.
+In the store's test it got back all 200 keys of the run above, where none came back before, and the replica vouched for nothing. It wasn't kept, for two reasons that were reasoned and not run:
+
+- A merge's output that a power cut tore looks the same. It would replace its sound inputs, since a chain of fewer runs wins.
+- The longer chain replaces the sound, shorter one. If other members' fragments lead on from that, `ebb recover` now gets every key, and would then have a hole.
+
+A start can't know which is better, so it would have to offer both trees, and a survey has room for one. `a_run_above_a_damaged_table_comes_back` is expected to fail.
+
+### The count of keys
+
+Labels don't say how many older rows a run hides, so `DBSIZE` [was too high](bugs/dbsize-counts-rebuilt-runs-twice.md) for such a replica until it was merged.
 
 ## Tests
 

@@ -18,6 +18,7 @@ use ebb_protocol::sharding::Sharding;
 
 use super::backlog::Backlog;
 use super::replica::Replica;
+use super::shadow::Shadow;
 use super::table::label::{Contents, Label};
 use super::table::{Table, TableCache, TableMeta, TablesByNumber};
 use super::tree::{Run, RunMeta, newest_entry};
@@ -121,6 +122,7 @@ impl<'a> Labels<'a> {
         let clock: Option<ClockRecord> = clocks.chain(own_clock).max_by_key(|clock| clock.time).cloned();
         let metas = chain.runs.iter().rev().filter_map(|run| self.run_of(run, &own));
         let mut runs = Vec::from_iter(metas.filter_map(|meta| Run::in_log(self.table_cache, meta, tables)));
+        let found = runs.len();
         if chain.has_base {
             runs.append(&mut replica.tree.runs);
         } else {
@@ -129,6 +131,10 @@ impl<'a> Labels<'a> {
                 runs.iter().flat_map(|run| &run.tables).any(|it| Arc::ptr_eq(it, table))
             };
             replica.tree.tables().filter(is_kept).for_each(|table| table.remove_name());
+        }
+        // The oldest run hides nothing.
+        for age in 0..found.min(runs.len().saturating_sub(1)) {
+            runs[age].shadow = Shadow::found_by_reading(&runs[age], &runs[age + 1..], &own);
         }
         replica.install(runs, chain.through.position, chain.through.checksum);
         replica.tree.clock = clock;

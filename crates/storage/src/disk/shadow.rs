@@ -1,5 +1,6 @@
 //! Estimates how much of a tree is garbage, so that it is compacted only when that would free space.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,17 @@ impl Shadow {
     /// Values in holes go uncounted, since a flush mustn't fail for an estimate.
     pub fn cast_by(memtables: &[Arc<Memtable>], runs: &[Run]) -> Self {
         Self { rows: hidden_rows(memtables, runs), bytes: hidden_bytes(memtables, runs) }
+    }
+
+    /// For a run whose manifest is lost. This reads all of it. Bytes are left out: too much garbage would promise a
+    /// compaction room that it doesn't free.
+    pub fn found_by_reading(run: &Run, older: &[Run], own: &Range<u64>) -> Self {
+        let weight = (run.values + run.deletions).div_ceil(SAMPLES_PER_TREE).max(1);
+        let is_sampled =
+            |row: &Row| row.rank.is_multiple_of(weight) && own.contains(&row.rank) && !row.is_dedup_record();
+        let has_value = |row: &Row| matches!(newest_value(tables_for(older, row), &key_of(row)), Ok(Some(_)));
+        let hidden = run.all_rows().map_while(Result::ok).filter(is_sampled).filter(has_value).count();
+        Self { rows: weight * hidden as u64, bytes: 0 }
     }
 
     /// What is left for a compaction's output: its inputs' shadows, less the part that fell on each other.

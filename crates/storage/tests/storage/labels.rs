@@ -69,6 +69,22 @@ fn flushed_runs_come_back_in_order_with_their_deletions_but_make_no_witness() {
 }
 
 #[test]
+fn a_key_that_comes_back_in_several_runs_counts_once() {
+    let home = Home::in_memory();
+    let mut running = flushed(&home, SHARD, &[200]);
+    // Of the first 100 keys, half are written again and half are deleted.
+    for number in 1..=100 {
+        let value = (number % 2 == 0).then(|| "new".into());
+        running.store.append(SHARD, &[put(at(2, 200 + number), format!("key {number}"), value)]);
+    }
+    running.store.commit(SHARD, 300);
+    running.flush(SHARD, 300);
+    drop(running);
+    let (running, last) = reach_without_log(&home, SHARD);
+    assert_eq!((last, running.store.usage(SHARD).keys), (300, 150));
+}
+
+#[test]
 fn compacted_runs_come_back() {
     let home = Home::in_memory();
     let mut running = flushed(&home, SHARD, &Vec::from_iter((1..=9).map(|run| run * 10)));
@@ -216,6 +232,21 @@ fn a_chain_ends_before_a_run_that_lacks_a_table_or_has_one_beyond_repair() {
         assert_eq!(last, 200);
         assert_eq!(running.store.get(SHARD, b"key 600"), Ok(None));
     }
+}
+
+/// See journal/tables-that-name-their-entries.md.
+#[test]
+#[should_panic(expected = "a sound run is set aside")]
+fn a_run_above_a_damaged_table_comes_back() {
+    let home = Home::in_memory();
+    drop(flushed(&home, SHARD, &[200]));
+    let damaged = home.files("table").remove(0);
+    drop(flushed(&home, SHARD, &[400]));
+    spoil_table(&damaged, 100);
+    let (mut running, last) = reach_without_log(&home, SHARD);
+    assert_eq!(last, 400, "a sound run is set aside");
+    running.assert_holds(SHARD, 201..=400);
+    assert!(!running.vouches(SHARD));
 }
 
 #[test]
