@@ -27,6 +27,7 @@ A mismatch is a panic. The process ends, and the next one reads the log. Droppin
 | The same, in a scan or a split | These choose rows by rank, so they check a sum that has every rank |
 | A merge | A block's rows are hashed as it is read. Each is checked as it is given or dropped, and those must sum to the inputs. A dropped one matters: a deletion whose key has changed hides nothing |
 | The block cache | A block of rows is hashed whole at each hit. An index is checked in a scan, and when a lookup finds nothing behind it |
+| A Bloom filter in that cache | [A sum for each 128 bytes](bugs/flipped-filter-hides-a-key.md). A no checks the header's piece, the piece with the clear bit, and the index that chose the filter |
 | A primary's overlay of keys, tokens and inherited receipts | A hash for each row. An epoch that takes no writes can hold them for hours |
 | Fragments | A hash for each entry |
 | Rows of a copy that wait for its pace | Hashed on arrival |
@@ -37,7 +38,6 @@ A mismatch is a panic. The process ends, and the next one reads the log. Droppin
 ## What isn't covered
 
 - **What is in flight for one request:** its bytes before the entry is made, a reader thread's result, a page for a mend or a backup, and a reply. The same bytes then lie in a gateway's buffers and in the client.
-- **Bloom filters in the cache.** A cleared bit can hide a row, and so show an older value. Nearly every filter that a lookup asks says no, so checking those would hash 4 to 16 KiB for each run.
 - **Whatever isn't a row:** hash tables, pointers, manifests, a shard's clock, a primary's lists of sessions, and decisions. A flush does notice the two rows that a lost place in a memtable leaves.
 
 So the fault model asks for ECC memory. The hashes cover most of a member's bytes, and make no proof.

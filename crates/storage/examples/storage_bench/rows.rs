@@ -37,6 +37,10 @@ pub fn run(place: Place, &Settings { keys, value_bytes }: &Settings) {
     time("flush", keys, || flush(&mut member, &wakes));
     time("read from the kernel's cache", keys, || read(&mut member));
     time("read from the block cache", keys, || read(&mut member));
+    let missing = Vec::from_iter((keys..2 * keys).map(key_named));
+    time("look up a missing key", keys, || {
+        missing.iter().for_each(|key| assert!(member.store.value(SHARD, key.as_bytes()).unwrap().is_none()))
+    });
     time("scan", keys, || {
         let mut next = Some(0);
         while let Some(rank) = next {

@@ -6,6 +6,7 @@
 //! ranked by index.
 
 mod blocks;
+mod filter;
 mod footer;
 pub mod label;
 mod large_reads;

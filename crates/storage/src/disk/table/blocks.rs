@@ -14,11 +14,10 @@ use itertools::Itertools;
 use lsm_tree::coding::Decode;
 use lsm_tree::table::block::decoder::ParsedItem;
 use lsm_tree::table::block::{BlockType, Header};
-use lsm_tree::table::filter::block::FilterBlock;
 use lsm_tree::table::{Block, BlockHandle, DataBlock, IndexBlock, KeyedBlockHandle};
 use lsm_tree::{Checksum, CompressionType, InternalValue, SeqNo};
 
-use super::{Table, TableKey, detach_item, to_io};
+use super::{Table, TableKey, detach_item, filter, to_io};
 use crate::disk::direct::open_for_small_reads;
 use crate::disk::open_tables::OpenTable;
 
@@ -59,14 +58,16 @@ impl<'a> BlockReader<'a> {
 
     fn may_have(&self, key: &TableKey) -> io::Result<bool> {
         let regions = &self.open.table.regions;
-        let handle = match regions.filter_tli {
-            Some(top) => {
-                handles_from(&IndexBlock::new(self.block(top, BlockType::Index)?), &key.bytes).next()
-            }
-            None => regions.filter,
-        };
+        let top = regions.filter_tli.map(|top| self.block(top, BlockType::Index)).transpose()?;
+        let top = top.map(IndexBlock::new);
+        let handle = top.as_ref().map_or(regions.filter, |top| handles_from(top, &key.bytes).next());
         let Some(handle) = handle else { return Ok(true) };
-        FilterBlock::new(self.block(handle, BlockType::Filter)?).maybe_contains_hash(key.hash).map_err(to_io)
+        let may_have = filter::may_have(&self.block(handle, BlockType::Filter)?.data, key.hash)?;
+        // Another part of the filter would deny the key too.
+        if !may_have {
+            top.iter().for_each(|top| check(&top.inner));
+        }
+        Ok(may_have)
     }
 
     /// Each block's items, from a key on. They don't keep the block in memory. They stop at a large value from the rank
@@ -116,7 +117,7 @@ impl<'a> BlockReader<'a> {
             } > Some(LARGEST_SHARED_BLOCK_BYTES)
     }
 
-    /// Only a block of rows is checked if it comes from the cache.
+    /// Only a block of rows is checked if it comes from the cache. A filter comes with its [sums](filter).
     fn block(&self, handle: BlockHandle, kind: BlockType) -> io::Result<Block> {
         let (cache, has_rows) = (&self.table.table_cache.blocks, kind == BlockType::Data);
         if let Some(block) = cache.get_block(self.table.id(), handle.offset()) {
@@ -141,6 +142,9 @@ impl<'a> BlockReader<'a> {
         }
         if compression != CompressionType::None {
             block.header.checksum = Checksum::from_raw(hashed::hash_block(&block.data));
+        }
+        if kind == BlockType::Filter {
+            block = filter::with_sums(block);
         }
         cache.insert_block(self.table.id(), handle.offset(), block.clone());
         Ok(block)
