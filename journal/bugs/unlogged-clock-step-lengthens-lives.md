@@ -1,12 +1,24 @@
-# A step of the clocks that no shard has logged lengthens lives (open)
+# A step of the clocks that no shard had logged lengthened lives (partly open)
 
 **Found by** a model's test of what [an earlier fix](set-back-clocks-lengthen-lives.md) had left by reasoning.
 
-**How it shows.** Every member is stopped, and every clock is set back by ten minutes. Three of five members return at once, and the others after 7 s. In each of two runs, 52 of 300 keys of `EX 30` were still there 10 s after their time, with up to 17 s to live.
-With no step, none was. No key goes early.
+**How it showed.** Every member is stopped, and every clock is set back by ten minutes. Three of five members return at once, and the others after 7 s. In each of two runs, 52 of 300 keys of `EX 30` were still there 10 s after their time, with up to 17 s to live.
+With no step, none was. No key went early.
 
-**Cause,** as in that entry. With one recorded machine left, the time of day must confirm its uptime, and can't after a step that the record lacks. So the shard goes on from its last record, which can be a minute old.
+**Cause,** as in that entry. With one recorded machine left, the time of day must confirm its uptime, and can't after a step that the record lacks. So the shard went on from its last record, which can be a minute old.
 
-**The fix to try.** Keep the old record's uptimes until a second of its machines returns, and catch up if the two agree. Keys would then be late only while both others are away. The record would have to hold more, or a further failover would lose them. It wasn't built.
+| Option | Verdict |
+|---|---|
+| Keep the old uptimes, and catch up when a second machine returns | Our plan, rejected on paper. A key that is dated meanwhile would lose all that the shard catches up |
+| Trust the lone uptime once the time of day has plainly stepped | Rejected on paper. One machine whose uptime has jumped would then end keys |
+| Record more machines than the replicas | Not built. Each write of a deadline carries the record, and it only makes the case rarer |
+| Wait for a second machine, however long | Not built. Two dead machines and one slow clock would stop those keys for good, and `status` has no word for it |
+| **Give out no time for up to 15 s, while a second machine may return** | Kept. None of the 300 keys is late |
 
-**Test.** `unlogged_clock_step_lengthens_lives`, which is expected to fail.
+The shard waits only if it would lose over 2 s of the lone count, and a recorded member is silent and not given up. The present replicas count the wait, so it lengthens no life if they are two or more.
+
+**Cost.** In that case, requests that need the shard's time wait for up to 15 s, and may time out. A new primary begins the wait again. With right clocks nothing waits.
+
+**What is left.** If both machines stay away for longer, or have rebooted, keys are late as before. `an_unlogged_step_lengthens_no_life_though_two_replicas_stay_away` is expected to fail.
+
+**Tests.** `unlogged_clock_step_lengthens_lives`, `a_lone_uptime_that_the_time_of_day_denies_waits_for_a_second`, and the two after it. All fail without the wait.

@@ -8,7 +8,6 @@ their time.
 --control sets no clock.
 """
 
-# Expected to fail: the time of day must confirm a lone uptime, and can't after a step that no record has.
 import struct
 
 import harness

@@ -6,7 +6,8 @@
 //! **A key never goes early.** The shard's time begins at Unix time, and from then on follows no time of day. Each record
 //! has the uptimes of the replicas' machines, and the time now is the record's plus what two of them have counted since. So
 //! it runs on through failovers and restarts, and no one machine can hurry or stop it. If all those machines have
-//! restarted, nothing tells an outage from a jump of their clocks, and the shard goes on from the record.
+//! restarted, nothing tells an outage from a jump of their clocks, and the shard goes on from the record. If one is left, the
+//! time of day must confirm its count. Failing that, the shard waits a while for a second machine.
 //!
 //! The primary carries the others' readings forward on its own uptime, so a short jump of that seems shared by all. Hence a
 //! key goes only once two machines have themselves shown its time, and a record credits no other machine with such a jump.
@@ -49,6 +50,10 @@ const RECORD_GAP: Micros = 60 * SECOND;
 const UNIQUE_TIME_LEAD: Micros = SECOND / 100;
 /// How many members beyond a shard are asked before its time of day goes forward.
 const OTHER_CLOCKS: usize = 8;
+/// A shard gives up this much of a lone machine's count without waiting for a second machine.
+const SMALL_LOSS: Micros = 2 * SECOND;
+/// How long it waits otherwise. It gives out no time meanwhile, since catching up would cut new lives short.
+const WAIT_FOR_A_SECOND_COUNT: Time = Time::from_secs(15);
 
 /// Includes uncommitted entries, so it must not outlive the primary's log.
 #[derive(Default)]
@@ -72,6 +77,8 @@ struct Restart {
     time: Micros,
     uptimes: Vec<Uptime>,
     missed_an_outage: bool,
+    /// Until then no request gets a time, and a second of the record's machines makes the restart needless.
+    waits_until: Option<Time>,
 }
 
 /// The shard's clock as it was read for one request.
@@ -158,12 +165,26 @@ impl ShardClock {
             });
         };
 
-        let (start, uptimes) =
-            self.restart.as_ref().map_or((record.time, &record.uptimes), |it| (it.time, &it.uptimes));
         let counted_by = |then: &Uptime| {
             let reading = reading(then.member).filter(|it| it.kernel_boot == then.kernel_boot)?;
             Some(reading.uptime.plus(-then.micros))
         };
+        let may_return =
+            |member| reading(member).is_none() && local.routing.peer(member).is_some_and(|it| !it.given_up);
+        let may_get_a_count = recorded().any(may_return);
+        if let Some(restart) = &mut self.restart
+            && let Some(until) = restart.waits_until
+        {
+            if record.uptimes.iter().filter_map(counted_by).count() > 1 {
+                self.restart = None;
+            } else if may_get_a_count && now < until {
+                return None;
+            } else {
+                restart.waits_until = None;
+            }
+        }
+        let (start, uptimes) =
+            self.restart.as_ref().map_or((record.time, &record.uptimes), |it| (it.time, &it.uptimes));
         let counts = || uptimes.iter().filter_map(counted_by);
         let own = uptimes.iter().find(|then| then.member == local.me).and_then(counted_by);
         let by_time_of_day =
@@ -179,6 +200,7 @@ impl ShardClock {
         let elapsed = if Guard::ExpiryGoesByUptime.holds() { elapsed } else { Some(by_time_of_day) };
         let time = self.latest.max(start + elapsed.unwrap_or(0).max(0));
         self.latest = time;
+        let loses_a_count = counts().any(|count| start + count.least > time + SMALL_LOSS);
         let lead_over =
             |count: Option<Micros>| count.map_or(0, |it| (time - start - it).min(2 * micros(LASTS)));
         let shown_by =
@@ -208,7 +230,12 @@ impl ShardClock {
         };
         if counted.is_none() && !has_same_machines {
             let uptimes = self.uptimes_at(time, local, replicas, instant.lead);
-            self.restart = Some(Restart { time, uptimes, missed_an_outage });
+            let waits = loses_a_count && may_get_a_count && self.restart.is_none();
+            let waits_until = waits.then_some(now + WAIT_FOR_A_SECOND_COUNT);
+            self.restart = Some(Restart { time, uptimes, missed_an_outage, waits_until });
+            if waits {
+                return None;
+            }
         }
         Some(instant)
     }

@@ -39,6 +39,16 @@ impl Primary {
 
     /// Each member of the cluster answers, if it is asked.
     fn read(&mut self, now: u64, members: &[u32], cluster: &[Machine]) -> RequestTime {
+        self.try_read(now, members, cluster, &[]).unwrap()
+    }
+
+    fn try_read(
+        &mut self,
+        now: u64,
+        members: &[u32],
+        cluster: &[Machine],
+        down: &[u32],
+    ) -> Option<RequestTime> {
         let Self(local, clock) = self;
         local.now = Time::from_secs(now);
         let machines = Vec::from_iter((0..).map(MemberId).zip(cluster).map(|(id, &(kernel_boot, ahead))| {
@@ -49,7 +59,7 @@ impl Primary {
             id: MemberId(id),
             address: None,
             boot: None,
-            up: id < cluster.len() as u32,
+            up: id < cluster.len() as u32 && !down.contains(&id),
             leaving: false,
             given_up: false,
             weighs_in: None,
@@ -59,7 +69,7 @@ impl Primary {
         local.readings.set_own(machines[0].1, local.now);
         assert!(clock.read(local, &replicas(members)).is_none(), "old readings don't count");
         let round = |_| {
-            for &(id, machine) in &machines {
+            for &(id, machine) in machines.iter().filter(|(id, _)| !down.contains(&id.0)) {
                 local.readings.receive(
                     id,
                     BootId(1),
@@ -69,7 +79,7 @@ impl Primary {
             }
             clock.read(local, &replicas(members))
         };
-        [(); 2].map(round)[1].unwrap()
+        [(); 2].map(round)[1]
     }
 
     /// Returns the shard's age, its offset, and whether it doubts.
@@ -195,6 +205,47 @@ fn a_lone_uptime_that_has_jumped_ages_no_key_though_the_clocks_were_set_forward(
     primary.log_at(10, [0; 3], 600);
     // At 50 s, the primary's clocks are 100 s ahead, and the other two machines have restarted.
     assert_eq!(primary.log(150, &[(0, 600), (140, 500), (140, 500)]).0, 50);
+}
+
+/// The shard's age at each of these times, beside two stand-ins. Members 1 and 2 are down until `back`.
+fn ages_beside_stand_ins<const N: usize>(
+    cluster: [Machine; 5],
+    back: u64,
+    times: [u64; N],
+) -> [Option<u64>; N] {
+    let mut primary = Primary::new();
+    times.map(|now| {
+        let down: &[u32] = if now < back { &[1, 2] } else { &[] };
+        primary.try_read(now, &[0, 3, 4], &cluster, down).map(|instant| summary(instant).0)
+    })
+}
+
+#[test]
+fn a_lone_uptime_that_the_time_of_day_denies_waits_for_a_second() {
+    assert_eq!(ages_beside_stand_ins([(0, -600); 5], 35, [25, 31, 37]), [None, None, Some(37)]);
+    assert_eq!(
+        ages_beside_stand_ins([(0, 0); 5], 35, [25, 31, 37]),
+        [25, 31, 37].map(Some),
+        "no step, no wait"
+    );
+}
+
+#[test]
+fn the_wait_for_a_second_uptime_ends_if_the_others_have_restarted() {
+    let cluster = [0, 20, 20, 0, 0].map(|booted| (booted, -600));
+    assert_eq!(ages_beside_stand_ins(cluster, 30, [25, 31]), [None, Some(6)]);
+}
+
+/// A key that was dated at 43 s would otherwise lose 25 s.
+#[test]
+fn a_shard_that_has_stopped_waiting_for_a_second_uptime_never_catches_up() {
+    assert_eq!(ages_beside_stand_ins([(0, -600); 5], 45, [25, 43, 49]), [None, Some(18), Some(24)]);
+}
+
+#[test]
+#[should_panic(expected = "lives are too long")]
+fn an_unlogged_step_lengthens_no_life_though_two_replicas_stay_away() {
+    assert_eq!(ages_beside_stand_ins([(0, -600); 5], 100, [25, 50])[1], Some(50), "lives are too long");
 }
 
 #[test]
