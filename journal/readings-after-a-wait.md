@@ -51,9 +51,24 @@ Its request names no exclusion, and any pass of the last 30 minutes used to coun
 A pass lasts 30 minutes, or twice as long as all passes took. That time left out the pauses. With reads capped at 15 and 25 MB/s and 500 requests a second, a member counted 10.5 of 42.4 s, and 6.1 of 20.7 s.
 So once a reading takes over 30 minutes, as 225 GB at 125 MB/s does, its first passes would lapse before its last. With the 30 minutes patched to 10 s, a removal was still at `drained` after 180 s. Pauses now count.
 
+## An attempt to drop the 5 s
+
+We built the rule with a floor of 1 s and [with none](attempts/renew-after-any-gap.patch), so that only twice the usual gap is allowed. A hold then ended on real processes, three times for each, with about 350 MB of data and at a load of about 200:
+
+| Floor | The model's wait of 3 s | Readings after the hold | The volume went after |
+|---|---|---|---|
+| **5 s** | Missed | 1, 1, 1 | 1.5 to 1.9 s |
+| 1 s | Found | 2, 2, 1 | 1.5 to 3.1 s |
+| None | Found | 2, 2, 2 | 2.3 to 2.9 s |
+
+With a floor of 250 ms or none, the model also read again while the proof was asked for steadily. So a lower floor takes the operator's own jitter for a wait, in 5 runs of 6 with no fault. Each time costs a whole reading, which takes minutes at full size,
+and jitter that comes more often than that would keep the removal from ending.
+
+Nor does the exception go. Some time passes between any reading and the deletion, and damage in a short wait is no likelier than in as many seconds of the drain, which may be 30 minutes. The 5 s stay.
+
 ## What is left
 
-- A fault of under 5 s that only the leader sees renews nothing.
+- A fault of under 5 s that only the leader sees renews nothing. `damage_from_a_wait_of_three_seconds_is_found_before_the_proof` is expected to fail.
 - While other leavers' copies run, a drained leaver's readings age as they do in any long drain, up to their 30 minutes.
 - An outage of all coordinators renews nothing for a leaver that isn't drained yet, unless the machines rebooted.
 - A member that drops out for over 5 s, more often than the reading takes, keeps the removal from ending.

@@ -21,3 +21,15 @@ within 30 s, a bit that flips in that very frame still looks torn. That disk the
 `a_flipped_bit_is_never_read_...` in `crates/coordinator/tests/log.rs`, and `regressions/loss/flipped_last_frames.py`.
 
 Such a bit [is now put right](../log-never-rewrites.md), and that test checks it.
+
+## The window is about a second, and not 30
+
+We had planned a late sync of the trailer. But other witnesses already sync within a second: the volume's [stamp](../stamps.md), the neighbours' notes and the coordinators' record.
+`spoilt_last_frames_are_noticed_after_seconds` shuts a real ext4 down some time after a write, and spoils two of its bits on all three replicas. Each wait ran once, at a load of over 200, which lengthens the short ones:
+
+| The power fails after | A read gives |
+|---|---|
+| No wait | The older value |
+| 0.1, 0.25, 0.5, 1.2, 3 or 10 s | An error, and the shard refuses writes |
+
+The script doesn't say which witness spoke first. A late sync would add one more of the same kind, so it wasn't built. What is left is [the last moment](three-spoilt-last-frames-pass-in-silence.md).

@@ -21,13 +21,23 @@ Any one commit after the snapshots exposes them. The shard then waits, and `stat
 **Cost.** Up to 20 more small messages a second from a member to each of four neighbours, once an upgrade from 0.4.0 is finalized. No write waits for them. We didn't time it.
 Two snapshots beside a dead third are now more often known to be old, and then need `ebb recover` where `ebb forget` went on.
 
-**What is left.** Each of these changes would add one witness, whose disk can go back too. The two histories above would then be equal again, so none is built.
+**What is left.** Each of these changes would add one witness, whose disk can go back too. The two histories above would then be equal again, so none is in the product.
 
 | Case | It would take |
 |---|---|
 | The neighbour is cut off or reboots too, or the snapshots lack only the last 50 to 100 ms | Waiting for other members before each acknowledgement |
 | The three are back before the primary has counted as down and that is reported, in about 2 s | Asking the neighbours before a shard goes on, and waiting for one that can't be reached |
 | Only a gateway stays up, as in a cluster of three members | A position in each reply, which gateways would keep and hand back |
+
+**Attempts.** Each case was then tried. [One patch](../attempts/witnesses-speak-at-once.patch) has both changes, which ran apart.
+
+| Case | What showed | What was built |
+|---|---|---|
+| The last 50 ms of a busy primary | The model serves old disks: `three_old_disks_are_noticed_though_their_primary_had_just_told_of_another_write` | Telling the neighbour at every flush, and not once a tick. The test then passes. It wasn't kept: the word still races the power cut, and the cost at full size is unknown. Six members at 2,000 writes a second used 5.8 to 7.1 s of processor time, against 5.9 to 6.1 s, in three runs each at a load of over 200 |
+| The quick return | The model serves old disks if the three start in the same instant: `three_old_disks_are_noticed_though_their_machines_are_back_at_once`. Real processes didn't, when back in 0.2 to 0.5 s. `three_snapshots_return_at_once` waited in 4 runs of 4, and in 8 of 8 earlier forms that let connections close | Neighbours report all that they hear in every heartbeat. The model's test still fails, so only asking them before the shard goes on would do |
+| Only a gateway stays up | `three_snapshots_beside_a_gateway_that_stays_up` read the older value at its first run | Nothing. Replies and requests would both need a position, which 0.6.0 can't read |
+
+The two tests of the model and the last script are expected to fail.
 
 **Tests.** `three_disks_that_lack_the_last_moments_write_are_noticed_by_a_member_that_stays_up`, and the script `three_snapshots_beside_a_member_that_stays_up`.
 `three_disks_that_lack_only_the_last_moments_write_keep_all_before_it` has the second history, and demands what the first one does: the shard goes on unaided, with every earlier write.

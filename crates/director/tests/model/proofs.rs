@@ -108,6 +108,13 @@ fn damage_from_a_time_when_nobody_asked_is_found_before_the_proof() {
     assert!(!stays_damaged_after(|cluster, _| cluster.run_for(seconds(10))));
 }
 
+/// See journal/readings-after-a-wait.md.
+#[test]
+#[should_panic(expected = "the proof misses it")]
+fn damage_from_a_wait_of_three_seconds_is_found_before_the_proof() {
+    assert!(!stays_damaged_after(|cluster, _| cluster.run_for(seconds(3))), "the proof misses it");
+}
+
 #[test]
 fn damage_from_the_wait_for_a_short_shard_is_found_before_the_proof() {
     assert!(!stays_damaged_after(|cluster, leavers| {

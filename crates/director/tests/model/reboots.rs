@@ -129,6 +129,43 @@ fn three_disks_that_lack_the_last_moments_write_are_noticed_by_a_member_that_sta
     cluster.assert_blocked_by("old disks");
 }
 
+/// See journal/bugs/three-snapshots-of-the-last-moment.md.
+#[test]
+#[should_panic(expected = "old disks serve")]
+fn three_old_disks_are_noticed_though_their_machines_are_back_at_once() {
+    let (mut cluster, members, _) = power_cut_with(millis(30), 3, ORDERS[0], false);
+    members.into_iter().for_each(|member| cluster.start(member));
+    cluster.run_for(seconds(60));
+    assert!(!cluster.is_readable(), "old disks serve");
+}
+
+/// See journal/bugs/three-snapshots-of-the-last-moment.md.
+#[test]
+#[should_panic(expected = "old disks serve")]
+fn three_old_disks_are_noticed_though_their_primary_had_just_told_of_another_write() {
+    let mut cluster = Cluster::new(&[2; 5], 1, MIB);
+    let members = Vec::from_iter(cluster.epochs().next().unwrap().replicas.iter().map(|it| it.member));
+    let write = |cluster: &mut Cluster| {
+        let committed = |cluster: &Cluster| cluster.members[&members[0]].state(SHARD).committed;
+        let before = committed(cluster);
+        cluster.write_after(0, millis(1));
+        while committed(cluster) == before {
+            cluster.run_for(millis(1));
+        }
+        cluster.run_for(millis(3));
+    };
+    cluster.run_for(seconds(1));
+    write(&mut cluster);
+    let disks = Vec::from_iter(members.iter().map(|member| cluster.store(*member).disk().clone()));
+    write(&mut cluster);
+    members.iter().for_each(|member| cluster.kill(*member));
+    members.iter().zip(disks).for_each(|(member, disk)| cluster.member(*member).disk = disk);
+    cluster.run_for(seconds(1));
+    members.iter().for_each(|member| cluster.start(*member));
+    cluster.run_for(seconds(60));
+    assert!(!cluster.is_readable(), "old disks serve");
+}
+
 /// Every disk has the bytes that a power cut just before the write would have left, and the shard goes on as it must then.
 /// See journal/bugs/three-snapshots-of-the-last-moment.md.
 #[test]
