@@ -31,8 +31,34 @@ The survivors would need the dead gateway's digests.
 | In each write's receipt, with its caller | It covers all of those. The gateway must then keep receipts until its client has the replies to a whole pipeline, and a shard must judge which gateways are gone. It changes the stored and wire formats of every write |
 | Nowhere: refuse each connection's first pipeline after a death | It fails every client at every death, and nothing marks where a stream's resends end |
 
-None was built. The fourth is the one to try. Even it would stop only the resends that come within its window, and would give errors for the `SET`s that now get through a death unnoticed.
+Only the second was built, since the fourth needs a new format.
+
+**The attempt.** [The patch](../attempts/notes-of-writes.patch) has a gateway send each burst's digests to its client's standby, and a beat every 100 ms. A write that equals one in the notes of a process that has been silent for 500 ms
+gets `UNCERTAIN`, once its first try has expired. The standby also judges for a gateway that has restarted. If it doesn't answer in 800 ms, writes go without notes for 5 s.
+With `EBB_WRITE_NOTES=wait` a write starts once its note is held. With `beside` the note is sent as it starts, and nothing is awaited.
+
+`measures/resends_after_a_death.py` ran default redis-py and ioredis through three faults of each kind. A third of their writes show a doubling. The machine had 32 cores and a load of 200 to 360, which inflates every added hop.
+
+| | No notes | `wait` | `beside` |
+|---|---|---|---|
+| Gateway killed: doubled writes | 17 | 0 | 25 |
+| Its errors | 0 | 83, of which 29 for harmless `SET`s | 0 |
+| Gateway frozen for 8 s: doubled writes | 4 | 0 | 1 |
+| Maintenance: errors | 0 | 0 | 0 |
+| `dead_gateway_doubles_a_plain_write`, with kills 2 s apart: doubled | 8 | 8 | 8 |
+| `maintenance_doubles_writes`, with no fault in Ebb: errors | 0 | 37 | 85 |
+| `retired_hosts_double_writes`, likewise | 0 | 16 | 23 |
+| One client's median `SET`, in two rounds | 0.7, 0.6 ms | 13.1, 7.4 ms | 3.4 ms, in one |
+| `SET`s a second from 50 clients | 2,763, 5,238 | 889, 1,216 | 1,990 |
+| The same in pipelines of 64 | 15,335, 23,378 | 8,504, 8,783 | 12,535 |
+| One client's median `SET` of 256 KiB | 10.3, 7.7 ms | 23.9, 18.4 ms | 8.2 ms |
+
+So the idea works for a lone death, but only with the wait. We expected `beside` to stop most doublings, and it stopped none after a kill. Probably the resends went to the restarted gateway, which then asks nobody.
+
+**Why it wasn't kept.** The wait at least halves the rate of writes, though a millisecond of it is only polling. It misses deaths in quick succession, probably since the standby had died first. And plain retirements got errors:
+by the code, a gateway that is switched off leaves notes of writes that were answered, and nothing withdraws those. The patch also sends its message to any release, and leaves out local gateways and the endpoint.
+Digests in receipts need no added hop and no standby, so they remain the thing to try in the next format.
 
 Until then it takes the client's help: the settings in `docs/clients.md`, or a write that is safe to resend.
 
-**Tests.** `crates/cli/tests/clients/dead_machine.rs` shows the resend, and that those settings stop it. `gateway_dies` and `once_through_deaths` check that a token stops it too, and show the resend with `--plain`.
+**Tests.** `crates/cli/tests/clients/dead_machine.rs` shows the resend, and that those settings stop it. `gateway_dies` and `once_through_deaths` check that a token stops it too, and show the resend with `--plain`. `dead_gateway_doubles_a_plain_write` is expected to fail.
