@@ -34,6 +34,8 @@ const RESENT_WITHIN: Duration = Duration::from_millis(400);
 const REFUSES_PIPELINES_FOR: Duration = Duration::from_secs(10);
 /// Longer than an application is repeated.
 const ANSWERS_KEPT_FOR: Duration = Duration::from_secs(10);
+/// A pipeline on one hash tag leaves a used ticket for each key. Only this many order a request that names none of their keys.
+const USED_RIVALS_IN_A_SLOT: usize = 32;
 /// Of all tickets.
 const MOST_KEYS: usize = 1 << 17;
 
@@ -161,6 +163,8 @@ pub struct Tickets {
     /// By the groups of their slots, like [`Self::by_key`].
     by_slot: BTreeSet<(u64, u64)>,
     void_by_digest: BTreeSet<(u64, u64)>,
+    /// Those that have a [`Ticket::term`].
+    terms_by_digest: BTreeSet<(u64, u64)>,
     by_end: BTreeSet<(Time, u64)>,
     answers: BTreeMap<(SocketAddr, u64), (Vec<bool>, Time)>,
     /// When each connection was last granted a ticket.
@@ -173,7 +177,26 @@ pub struct Tickets {
 }
 
 fn numbers(index: &BTreeSet<(u64, u64)>, of: u64) -> impl DoubleEndedIterator<Item = u64> {
-    index.range((of, 0)..=(of, u64::MAX)).map(|(_, number)| *number)
+    numbers_below(index, of, u64::MAX)
+}
+
+fn numbers_below(index: &BTreeSet<(u64, u64)>, of: u64, end: u64) -> impl DoubleEndedIterator<Item = u64> {
+    index.range((of, 0)..(of, end)).map(|(_, number)| *number)
+}
+
+/// The values of `is_write` among a request's rivals. The indexes keep the two apart, so that no read goes through all reads.
+fn rival_kinds(footprint: &Footprint) -> &'static [bool] {
+    if footprint.is_write { &[true, false] } else { &[true] }
+}
+
+fn key_entry(key: u64, is_write: bool) -> u64 {
+    key.wrapping_add(is_write.into())
+}
+
+/// A ticket has one entry with its connection and one without. A group is a hash, so these sums meet no other group's.
+fn slot_entry(group: u64, is_write: bool, is_used: bool, connection: Option<u64>) -> u64 {
+    let connection = connection.map_or(0, |it| it.wrapping_add(1));
+    group.wrapping_add(connection << 2 | u64::from(is_used) << 1 | u64::from(is_write))
 }
 
 impl Tickets {
@@ -294,22 +317,42 @@ impl Tickets {
         self.fences.has((entrant.caller, entrant.reach()))
     }
 
-    /// For each key of that request, and then for its slot, the valid tickets that may share a key with it.
-    fn sharers(
-        &self,
-        footprint: &Footprint,
-        caller: u64,
-    ) -> impl Iterator<Item = impl DoubleEndedIterator<Item = u64>> {
-        let named = footprint.named_keys().iter().map(|&key| numbers(&self.by_key, key));
-        named.chain(footprint.slot_use().map(|slot| numbers(&self.by_slot, slot.rivals(caller))))
+    /// For each key of that request, and then for its slot, the latest valid tickets whose order with it matters.
+    fn last_rivals(&self, footprint: &Footprint, caller: u64) -> impl Iterator<Item = &Ticket> {
+        let kinds = rival_kinds(footprint);
+        let named = footprint.named_keys().iter().map(move |&key| {
+            kinds.iter().filter_map(|&it| numbers(&self.by_key, key_entry(key, it)).next_back()).max()
+        });
+        let in_slot = footprint.slot_use().map(|slot| {
+            let entries = kinds.iter().flat_map(|&is_write| {
+                [false, true].map(|is_used| slot_entry(slot.rivals(caller), is_write, is_used, None))
+            });
+            entries.filter_map(|it| numbers(&self.by_slot, it).next_back()).max()
+        });
+        named.chain(in_slot).flatten().map(|it| &self.all[&it])
     }
 
-    /// The latest of each of those whose order with that request matters.
-    fn last_rivals(&self, footprint: &Footprint, caller: u64) -> impl Iterator<Item = &Ticket> {
-        self.sharers(footprint, caller).filter_map(|sharers| {
-            let mut tickets = sharers.rev().map(|it| &self.all[&it]);
-            tickets.find(|it| footprint.is_write || it.request.footprint.is_write)
-        })
+    /// The valid tickets before its own whose order with that request matters.
+    fn rivals_ahead(&self, entrant: &Entrant, own: Option<u64>) -> BTreeSet<u64> {
+        let Entrant { footprint, caller, .. } = entrant;
+        let origin = own.map(|own| self.all[&own].origin);
+        let earlier = |index, entry| numbers_below(index, entry, own.unwrap_or(u64::MAX));
+        let mut ahead = BTreeSet::new();
+        for &is_write in rival_kinds(footprint) {
+            for &key in footprint.named_keys() {
+                ahead.extend(earlier(&self.by_key, key_entry(key, is_write)));
+            }
+            if let Some(slot) = footprint.slot_use() {
+                let [awaited, used] = [false, true].map(|is_used| {
+                    let entry = slot_entry(slot.rivals(*caller), is_write, is_used, origin.map(|it| it.1));
+                    earlier(&self.by_slot, entry)
+                });
+                ahead.extend(awaited.chain(used.rev().take(USED_RIVALS_IN_A_SLOT)));
+            }
+        }
+        // Two connections to the old gateway had no order there either.
+        ahead.retain(|it| origin.is_none_or(|origin| self.all[it].origin == origin));
+        ahead
     }
 
     /// Clients that follow no redirects must not keep the others from moving.
@@ -345,16 +388,7 @@ impl Tickets {
         if may_be_another && !repeats_an_awaited_read && self.is_stopped(entrant, now) {
             return Admission::Overtaken;
         }
-        let mut ahead = BTreeSet::new();
-        for sharers in self.sharers(&entrant.footprint, entrant.caller) {
-            ahead.extend(sharers.take_while(|it| own.is_none_or(|own| *it < own)));
-        }
-        // Two connections to the old gateway had no order there either.
-        ahead.retain(|it| {
-            let other = &self.all[it];
-            own.is_none_or(|own| self.all[&own].origin == other.origin)
-                && (entrant.footprint.is_write || other.request.footprint.is_write)
-        });
+        let ahead = self.rivals_ahead(entrant, own);
         // Another thread's equal call may have used the ticket of this one's start.
         if own.is_none()
             && entrant.is_a_lone_loan()
@@ -443,14 +477,9 @@ impl Tickets {
 
     /// A read that runs counts towards the fences that equal ones have prepared.
     fn meet_terms(&mut self, entrant: &Entrant, now: Time) {
-        let Some(&key) = entrant.footprint.named_keys().first().filter(|_| !entrant.footprint.is_write)
-        else {
-            return;
-        };
-        for number in numbers(&self.by_key, key) {
-            if let Some(Ticket { term: Some(term), request, is_for_a_stopover, .. }) =
-                self.all.get_mut(&number)
-                && (request.digest, *is_for_a_stopover) == (entrant.digest, entrant.is_at_a_stopover())
+        for number in numbers(&self.terms_by_digest, entrant.digest ^ entrant.caller) {
+            if let Some(Ticket { term: Some(term), is_for_a_stopover, .. }) = self.all.get_mut(&number)
+                && *is_for_a_stopover == entrant.is_at_a_stopover()
             {
                 term.meet(now);
             }
@@ -580,16 +609,23 @@ impl Tickets {
         fn set<T: Ord>(index: &mut BTreeSet<T>, entry: T, is_in: bool) {
             let _ = if is_in { index.insert(entry) } else { index.remove(&entry) };
         }
-        let Ticket { caller, request, until, state, .. } = &self.all[&number];
+        let Ticket { caller, origin, request, term, until, state, .. } = &self.all[&number];
+        let (footprint, equal) = (&request.footprint, (request.digest ^ caller, number));
         set(&mut self.by_end, (*until, number), is_in);
         match state {
-            State::Void => return set(&mut self.void_by_digest, (request.digest ^ caller, number), is_in),
-            State::Awaited => set(&mut self.by_digest, (request.digest ^ caller, number), is_in),
-            State::Running(_) => {}
+            State::Void => return set(&mut self.void_by_digest, equal, is_in),
+            State::Awaited => set(&mut self.by_digest, equal, is_in),
+            State::Running(_) => set(&mut self.terms_by_digest, equal, is_in && term.is_some()),
         }
-        request.footprint.named_keys().iter().for_each(|key| set(&mut self.by_key, (*key, number), is_in));
-        for group in request.footprint.slot_use().into_iter().flat_map(|slot| slot.groups(*caller)) {
-            set(&mut self.by_slot, (group, number), is_in);
+        for &key in footprint.named_keys() {
+            set(&mut self.by_key, (key_entry(key, footprint.is_write), number), is_in);
+        }
+        let is_used = matches!(state, State::Running(_));
+        for group in footprint.slot_use().into_iter().flat_map(|slot| slot.groups(*caller)) {
+            for connection in [None, Some(origin.1)] {
+                let entry = slot_entry(group, footprint.is_write, is_used, connection);
+                set(&mut self.by_slot, (entry, number), is_in);
+            }
         }
     }
 }

@@ -33,6 +33,22 @@ fn footprint(key: &'static str) -> Footprint {
     Footprint::of(&request(key), CALLER.hash())
 }
 
+fn entrant(footprint: Footprint, digest: u64, run: &Arc<()>) -> Entrant<'_> {
+    Entrant {
+        caller: CALLER.hash(),
+        digest,
+        footprint,
+        age: Duration::ZERO,
+        run,
+        may_wait: true,
+        may_share_its_connection: false,
+        has_stayed: false,
+        way: Way::Plain,
+        loan: None,
+        may_be_scattered: false,
+    }
+}
+
 impl Successor {
     fn new() -> Self {
         let (tickets, run, equal_writes) = Default::default();
@@ -63,20 +79,8 @@ impl Successor {
     }
 
     fn admit_any(&mut self, footprint: Footprint, digest: u64, way: Way) -> Admission {
-        let (caller, run) = (CALLER.hash(), &self.run);
-        let entrant = Entrant {
-            caller,
-            digest,
-            footprint,
-            age: Duration::ZERO,
-            run,
-            may_wait: true,
-            may_share_its_connection: false,
-            has_stayed: false,
-            way,
-            loan: self.loan,
-            may_be_scattered: self.may_be_scattered,
-        };
+        let (loan, may_be_scattered) = (self.loan, self.may_be_scattered);
+        let entrant = Entrant { way, loan, may_be_scattered, ..entrant(footprint, digest, &self.run) };
         self.tickets.admit(&entrant, self.now)
     }
 }
@@ -122,6 +126,22 @@ fn a_script_keeps_its_order_with_every_ticket_of_its_slot() {
         assert_eq!(it.admit((later, 2), Way::Plain), Free);
         assert_eq!(it.admit((redirected, 1), Way::Plain), if are_rivals { Overtaken } else { Ticketed });
     }
+}
+
+#[test]
+fn a_script_voids_every_awaited_ticket_of_its_slot_and_goes_through_few_used_ones() {
+    let sets = Vec::from_iter((0..500).map(|digest| (&*format!("{{a}}{digest}").leak(), digest)));
+    let (used, awaited) = sets.split_at(300);
+    let mut it = Successor::new();
+    assert_eq!(it.issue(1, false, &sets), [true; 500]);
+    used.iter().for_each(|&set| assert_eq!(it.admit(set, Way::Plain), Ticketed));
+    it.now += AWAITED_FOR;
+    assert_eq!(it.admit(("{a}!", 1000), Way::Plain), Free);
+    awaited.iter().for_each(|&set| assert_eq!(it.admit(set, Way::Plain), Overtaken));
+
+    let script = entrant(footprint("{a}!"), 1001, &it.run);
+    let rivals = it.tickets.rivals_ahead(&script, None).len();
+    assert!((1..=USED_RIVALS_IN_A_SLOT).contains(&rivals), "{rivals}");
 }
 
 #[test]
