@@ -6,7 +6,8 @@ every writing command, on the largest values, alone, in MULTI and in scripts. FI
 
 - A member stays within `cacheSize` plus 256 MiB, and a gateway grows by at most 512 MiB.
 - No disk runs out, no process restarts, and each refusal is one that the manual names.
-- Behind one client's requests, another waits for at most 0.5 s beside a busy machine's delays, and no shard fails over.
+- Behind one client's requests, another is answered within 0.5 s, and no shard fails over. The time for which a replica
+  of its key waited for a processor doesn't count.
 - Reads and deletions work within 5 s of the load's end, and a key that only a bystander wrote has its value.
 
 With --control the clients only read. Needs root, for the mounts. Give it TIMEOUT=600.
@@ -134,22 +135,41 @@ def work(client):
         forms[form] += not isinstance(reply, Refusal)
 
 
-def queued_seconds():
+def queued_seconds(members):
     """How long each member's thread for requests has waited for a processor. That is the machine's doing, and no request's."""
     seconds = {}
-    for pid in members:
+    for member in members:
         with contextlib.suppress(OSError):
-            seconds[pid] = int(pathlib.Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
+            seconds[member] = int(pathlib.Path(f"/proc/{pids[member]}/schedstat").read_text().split()[1]) / 1e9
     return seconds
+
+
+def replicas_of(key):
+    shard = next(it for it in maps[-1] if it["slots"][0] <= slot(key) <= it["slots"][1])
+    return [replica["member"] for replica in shard["replicas"]]
+
+
+def watch_the_map():
+    while time.monotonic() < end:
+        maps.append(lab.json("shards", "db"))
+        time.sleep(0.2)
+
+
+def failed_over():
+    """A move changes an epoch too, but only a failover leaves a shard with under three full replicas."""
+    is_whole = lambda shard: sum(replica["full"] for replica in shard["replicas"]) >= 3
+    is_calm = lambda shard, first: is_whole(shard) and (SHRINK or shard["epoch"] == first["epoch"])
+    return {shard["id"] for shards in maps for shard, first in zip(shards, maps[0]) if not is_calm(shard, first)}
 
 
 def stand_by():
     link = proxy(lab)
     while time.monotonic() < end:
-        before = queued_seconds()
-        began, reply = time.monotonic(), link.call("GET", key := random.choice(list(kept)))
+        before = queued_seconds(replicas_of(key := random.choice(list(kept))))
+        began, reply = time.monotonic(), link.call("GET", key)
         waits.append(time.monotonic() - began)
-        own_waits.append(waits[-1] - max(after - before[pid] for pid, after in queued_seconds().items()))
+        queued = [after - before[member] for member, after in queued_seconds(before).items()]
+        own_waits.append(waits[-1] - max(queued, default=0))
         reads[kind_of(reply) if isinstance(reply, Refusal) or reply == kept[key] else "wrong"] += 1
         time.sleep(0.01)
 
@@ -167,10 +187,6 @@ def fill(link):
         tag, refusals = tag + (refused < len(KINDS)), refusals + refused
         time.sleep(0.25 * refused + 0.1 * (free() < 300))
     return tag
-
-
-def epochs():
-    return [shard["epoch"] for shard in lab.json("shards", "db")]
 
 
 def restarts():
@@ -195,11 +211,12 @@ with Lab() as lab:
     idle_gateway, tags = memory.highest("gateway"), fill(link)
     lab.say(f"seed {SEED}: {CLIENTS} clients, {tags} tags, {free()} MiB free")
 
-    members = [pod["pid"] for pod in lab.get("pods").values() if pod["role"] == "member"]
+    pids = {name: pod["pid"] for name, pod in lab.get("pods").items() if pod["role"] == "member"}
+    maps = [lab.json("shards", "db")]
     # On disks that are too full for the shrink, it is refused or waits. Either way the rest must hold.
     shrink = SHRINK and lab.ebb("scale", "db", "--members", 3, "--force", check=False)
-    end, least, epochs_before = time.monotonic() + SECONDS, DISK_MIB, epochs()
-    clients = together(CLIENTS, work) + together(1, lambda _: stand_by())
+    end, least = time.monotonic() + SECONDS, DISK_MIB
+    clients = together(CLIENTS, work) + together(1, lambda _: stand_by()) + together(1, lambda _: watch_the_map())
     while any(client.is_alive() for client in clients):
         least = min(least, free())
         time.sleep(0.005)
@@ -221,7 +238,9 @@ with Lab() as lab:
     lab.expect(growth <= GATEWAY_GROWTH_MIB, f"no gateway grows by over {GATEWAY_GROWTH_MIB} MiB")
     if CLIENTS == 1:
         lab.expect(max(own_waits) <= 0.5, "another client waits for at most 0.5 s")
-        lab.expect(SHRINK or epochs() == epochs_before, "no shard fails over")
+        lab.expect(set(reads) == {"done"}, "it gets no error")
+        maps.append(lab.json("shards", "db"))
+        lab.expect(not failed_over(), f"no shard fails over: {failed_over()}")
     if shrink and shrink.returncode == 0 and FILL == "empty":
         for tag in range(tags):
             store(
