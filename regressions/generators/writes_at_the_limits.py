@@ -240,7 +240,8 @@ with Lab() as lab:
         lab.expect(max(own_waits) <= 0.5, "another client waits for at most 0.5 s")
         lab.expect(set(reads) == {"done"}, "it gets no error")
         maps.append(lab.json("shards", "db"))
-        lab.expect(not failed_over(), f"no shard fails over: {failed_over()}")
+        if not lab.expect(not failed_over(), f"no shard fails over: {failed_over()}"):
+            lab.say(lab.ebb("events", "db").stdout)
     if shrink and shrink.returncode == 0 and FILL == "empty":
         for tag in range(tags):
             store(
