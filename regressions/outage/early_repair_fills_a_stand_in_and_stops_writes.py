@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Expected to fail in about half of its runs.
+# Expected to fail in some runs, in which up to three writes get OOM while the stand-in is within 15 MiB of its limit.
 """Writes go on through one machine's absence while its stand-in has room for their log.
 
 Four members hold four shards of 30 MB. a-1 goes down, and a-2, which has about 180 MiB free, stands in. A client overwrites 45 MB in 30 s.

@@ -150,10 +150,8 @@ impl Rooms {
     }
 
     /// Only a copy frees a stand-in's log, so the log must leave room for one. Garbage may be half of what that would send.
-    /// A shorter log is left to grow, since the shard may never fit and its absent holder may soon be back.
     fn review_stand_in(&mut self, situation: Situation, id: MemberId) {
         let (shard, bytes) = (situation.record.id, situation.known.bytes);
-        let log = situation.known.holders.get(&id).map_or(0, |it| it.backlog_bytes);
         let Some(disk) = situation.roster.get(id).filter(|it| it.is_up()).and_then(|it| it.disk) else {
             return;
         };
@@ -161,7 +159,7 @@ impl Rooms {
         if 2 * bytes > disk.room_for_copy(2 * bytes, Purpose::Repair) {
             self.shards.entry(shard).or_insert(Room::Little);
         }
-        if log >= bytes / 2 && disk.refuses_writes_to(bytes) {
+        if situation.has_a_long_log(id) && disk.refuses_writes_to(bytes) {
             self.refuse(Cause::Disk, id, (shard, Room::None));
         }
     }

@@ -48,6 +48,12 @@ impl<'a> Situation<'a> {
         self.replica(member).is_some_and(|replica| replica.full)
     }
 
+    /// Whether a stand-in's log is half as large as the shard. A shorter one takes far less room than a copy would, and
+    /// the absent holder may be back before it has grown.
+    pub fn has_a_long_log(&self, stand_in: MemberId) -> bool {
+        self.known.holders.get(&stand_in).map_or(0, |it| it.backlog_bytes) >= self.known.bytes / 2
+    }
+
     /// Whether it is up and has all the files, though its log may be behind.
     pub fn has_files(&self, member: MemberId) -> bool {
         let full = match self.replica(member).filter(|replica| self.roster.has_stayed(replica)) {

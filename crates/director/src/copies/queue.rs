@@ -147,11 +147,12 @@ impl Situation<'_> {
         targets
     }
 
-    /// Whether no plan would give the stand-in this shard, for want of room. Its log goes on growing, so the copy that
-    /// replaces the log has to begin while there is still room for both.
+    /// Whether no plan would give the stand-in this shard, for want of room. A long log goes on growing, so the copy that
+    /// replaces it has to begin while there is still room for both.
     fn is_cramped(&self, stand_in: MemberId) -> bool {
         let (bytes, disk) = (self.known.bytes, self.roster.get(stand_in).and_then(|it| it.disk));
         self.may_be_filled(stand_in)
+            && (self.has_a_long_log(stand_in) || self.is_ordered(stand_in))
             && disk.is_some_and(|disk| bytes >= disk.room_for_copy(bytes, Purpose::Repair))
     }
 

@@ -61,6 +61,14 @@ fn a_stand_in_whose_log_has_filled_its_disk_is_given_the_copy_that_frees_it() {
 }
 
 #[test]
+fn a_stand_in_that_is_short_of_room_is_given_no_copy_while_its_log_is_short() {
+    for (log, is_filled) in [(10, false), (20, true)] {
+        let (cluster, stand_in) = with_a_stand_in(30, log, 185);
+        assert_eq!(cluster.bytes_on(&[stand_in].into()) > 0, is_filled, "{log}");
+    }
+}
+
+#[test]
 fn a_stand_ins_long_log_leaves_room_for_the_copy_of_a_large_shard() {
     for (log, free, is_refused) in [(600, 1000, true), (400, 1000, false), (600, 1300, false)] {
         let blocked = with_a_stand_in(1000, log, free).0.observe().blocked;
