@@ -23,10 +23,9 @@ Until it is in, such a copy borrows the room that is kept for a compaction. So i
 In one of them the log then took the room for the copy, and `OOM` lasted. So holders now give back a shard's garbage while its only possible stand-in is short of room.
 Once that log is half as large as the shard, writes that add data also leave 128 MiB and the shard's size free.
 
-**What is left.** In that run writes now go on, but the shard stays at two full replicas, and its script is expected to fail. By reading, the refused copy keeps its order, and a source doesn't compact the files that it has offered.
-The next thing to try is to withdraw a stand-in's order while it is barred for want of space.
+That run still stayed at two full replicas, until [refused files could be compacted](refused-copy-keeps-its-sources-garbage.md).
 
-Writes that add nothing aren't refused, so they can still outrun a slow copy and take its room. Nor can a disk that 0.6.0 has left with less than the shard and 32 MiB free take the copy. Both end with more disk, another member, or the absent one's return.
+**What is left.** Writes that add nothing aren't refused, so they can still outrun a slow copy and take its room. Nor can a disk that 0.6.0 has left with less than the shard and 32 MiB free take the copy. Both end with more disk, another member, or the absent one's return.
 
 **Cost.** A stand-in that is short of room is filled at once, even for a member that is only restarting, and `OOM` may come sooner by one shard's size. A receiver of 0.6.0 still refuses such a copy.
 
@@ -34,4 +33,4 @@ Writes that add nothing aren't refused, so they can still outrun a slow copy and
 `a_stand_in_whose_log_has_filled_its_disk_is_given_the_copy_that_frees_it` and `a_repair_may_borrow_room_if_what_it_replaces_pays_that_back`.
 The first script also passed with `SET ... XX`, which a full shard doesn't refuse.
 
-**That cost, measured.** A model's independent test got 124 `OOM`s in an absence of 40 s that the build before rode out. `early_repair_fills_a_stand_in_and_stops_writes` shows it in about half of its runs.
+**That cost, measured.** A model's independent test got 124 `OOM`s in an absence of 40 s that the build before rode out. So the copy now [waits for a long log](early-repair-fills-a-stand-in.md).

@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: the bug is open.
 """A stand-in's log leaves room for the copy that frees it, even if a shard is about as large as the reserve.
 
 Four members hold two shards of 90 MB, which a client overwrites at 30 MiB/s for 30 s. a-1 goes down, and a-2, which has a disk of 560 MiB,

@@ -131,7 +131,8 @@ impl Export {
             damaged,
         };
         stream.write_all(&block::encode(&Opening::Ok(Some(offer))))?;
-        let held: Vec<u64> = block::read(stream)?;
+        let held: Vec<u64> =
+            block::read(stream).inspect_err(|_| self.reporter.report(None, Report::Declined(self.shard)))?;
         send_rows(&std::mem::take(&mut self.memtables), stream)?;
         let tables = self.runs.iter().rev().flat_map(|run| &run.tables);
         let missing = held.into_iter().zip(lengths).map(|(held, length)| held..length);

@@ -168,6 +168,14 @@ impl DiskStore {
         }
     }
 
+    /// A receiver that has no room for these files may have room for them without their garbage. The next offer holds them
+    /// again. Where room is no concern they stay held, since a cut link looks the same, and its copy is to be resumed.
+    fn let_declined_files_compact(&mut self, shard: ShardId) {
+        if self.housekeeping.kept_compact.contains(&shard) && self.replicas.contains_key(&shard) {
+            self.replicas.change(shard).tree.runs.iter_mut().for_each(|run| run.held = false);
+        }
+    }
+
     pub(super) fn summarize(&mut self) {
         while let Some(shard) = self.replicas.next_changed() {
             self.summaries.update(shard, Summary::of(&self.replicas[&shard], self.compaction_needs(shard)));
@@ -230,6 +238,7 @@ impl DiskStore {
             Report::Opened => self.replicas.mark_all_changed(),
             Report::Digested(shard) => self.take_passes(shard),
             Report::Damaged(bad) => self.suspect(&bad),
+            Report::Declined(shard) => self.let_declined_files_compact(shard),
             Report::Rechecked(tables) => {
                 tables.into_iter().for_each(|(number, checked)| self.finish_recheck(number, checked))
             }

@@ -158,6 +158,8 @@ pub enum Report {
     Mended(Subject, usize, Mended),
     /// From a copy that was being sent.
     Damaged(BadTable),
+    /// A copy's receiver hung up without answering the offer.
+    Declined(ShardId),
 }
 
 #[derive(Clone)]

@@ -220,6 +220,37 @@ fn a_source_that_is_written_to_keeps_the_files_that_it_offered_until_it_is_relea
     source.eventually(|| offered.iter().all(|table| !table.exists()));
 }
 
+struct NoRoom;
+
+impl Admission for NoRoom {
+    fn reserve(&mut self, _: u64, _: u64) -> io::Result<()> {
+        Err(io::ErrorKind::StorageFull.into())
+    }
+}
+
+#[test]
+fn a_source_gives_back_the_garbage_in_files_that_its_receiver_has_no_room_for() {
+    let (source_home, home) = (Home::in_memory(), Home::in_memory());
+    let (mut source, mut target) = (flushed_source(&source_home), home.open(ROOMY));
+    let (offered, deleted) = (source_home.files("table"), ENTRIES * 9 / 10);
+    drop(source.store.export(SHARD, 0).unwrap());
+    source.store.hold_log(SHARD, false);
+    source.store.keep_compact([SHARD].into());
+    for key in 1..=deleted {
+        source.store.append(SHARD, &[put(at(1, ENTRIES + key), format!("key {key}"), None)]);
+    }
+    source.sync();
+    source.store.commit(SHARD, ENTRIES + deleted);
+    flush(&mut source, ENTRIES + deleted);
+
+    let export = source.store.export(SHARD, 0).unwrap();
+    assert!(transfer(export, target.store.import(SHARD), NoRoom).1.is_err());
+    source.eventually(|| offered.iter().all(|table| !table.exists()));
+    let copy = copy(&mut source, &mut target, SHARD);
+    target.store.install(SHARD, copy);
+    target.assert_holds(SHARD, deleted + 1..=ENTRIES);
+}
+
 #[test]
 fn kept_files_that_the_disk_has_spoilt_are_fetched_again_and_the_source_is_not_blamed() {
     let source_home = Home::in_memory();
