@@ -1,5 +1,4 @@
 #!/usr/bin/env python3
-# Expected to fail: on a crowded machine, in some runs.
 """A member stays within `cacheSize` plus 256 MiB (docs/capacity.md, Memory).
 
 128 clients each send one transaction of 300 values of 100 KB. With --control there are two clients.

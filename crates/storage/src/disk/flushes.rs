@@ -63,6 +63,7 @@ impl DiskStore {
     pub(super) fn note_entry(&mut self, bytes: u64) {
         if bytes >= HUGE_ENTRY_BYTES {
             self.flushes.huge_until = self.clock + self.limits.window_bytes;
+            self.housekeeping.log_scrub.has_had_a_huge_entry = true;
         }
     }
 

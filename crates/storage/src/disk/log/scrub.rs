@@ -28,11 +28,20 @@ pub struct LogScrub {
     /// The newest segment that failed, or that an earlier release wrote.
     pub newest_unfit: u64,
     is_needed: bool,
+    /// Since the last tick.
+    pub has_had_a_huge_entry: bool,
 }
 
 impl LogScrub {
     pub fn note_unfit(&mut self, segment: u64) {
         (self.newest_unfit, self.is_needed) = (self.newest_unfit.max(segment), true);
+    }
+
+    /// Returns whether a segment is due. A check holds all of it in memory, and huge entries make it many times its usual
+    /// length. While they keep coming, memory is short, and a few more of them retire the segment anyway.
+    fn tick(&mut self) -> bool {
+        self.debt = self.debt.saturating_sub(BYTES_PER_TICK);
+        !std::mem::take(&mut self.has_had_a_huge_entry) && self.debt == 0
     }
 }
 
@@ -182,8 +191,7 @@ impl DiskStore {
     pub(in crate::disk) fn scrub_log(&mut self) {
         let (scrub, needed) =
             (&mut self.housekeeping.log_scrub, self.oldest_pinned_segment..=self.synced_segment);
-        scrub.debt = scrub.debt.saturating_sub(BYTES_PER_TICK);
-        if scrub.debt == 0 && !needed.is_empty() && self.jobs.has_room(Lane::LogScrub) {
+        if scrub.tick() && !needed.is_empty() && self.jobs.has_room(Lane::LogScrub) {
             scrub.last_segment =
                 Some(scrub.last_segment + 1).filter(|it| needed.contains(it)).unwrap_or(*needed.start());
             self.jobs.scrub_log(scrub.last_segment);
@@ -222,4 +230,14 @@ impl DiskStore {
             (replica.must_flush, replica.repair) = (true, u64::MAX);
         }
     }
+}
+
+#[test]
+fn the_scrub_waits_for_a_tick_without_huge_entries() {
+    let mut scrub = LogScrub { debt: 2 * BYTES_PER_TICK, ..LogScrub::default() };
+    let due = [true, true, true, false].map(|is_huge| {
+        scrub.has_had_a_huge_entry |= is_huge;
+        scrub.tick()
+    });
+    assert_eq!(due, [false, false, false, true]);
 }
