@@ -28,3 +28,5 @@ Even all three leave no margin, and two of them would slow every member. None wa
 A later run had the leader at 145 MiB before any write, and the others at 111. When the lead moved, so did that difference. It reached 243 MiB at most, but at a load of 240 its writes were too slow to fill the window, so that shows nothing about the bound.
 
 **Tests.** `a_member_with_many_replicas_keeps_less_unflushed` in `crates/storage/tests/storage/space.rs`, and `regressions/outage/many_shards_pass_memory_bound.py`.
+
+At a load average of about 250, two later runs of debug builds ran out of the script's 150 s, and gave no figure.

@@ -46,7 +46,9 @@ A member of 0.6.0 makes no claims, and never reads the file.
 **What is left.** Rewrites of 8 MB wait while under about 85 MiB are free, since other disks' primaries send as much at the same time. With so many clients, most rewrites
 end `UNCERTAIN` after 30 s, even with one member to a disk, and some blame an unreachable primary. That wasn't traced.
 Under that load, debug builds failed `new_members_logs_fill_the_disk` in 4 of 5 runs with claims, and in 3 of 3 without. Each time a round took over its 30 s,
-and a batch or two ended `UNCERTAIN`, with over 260 MiB free.
+and a batch or two ended `UNCERTAIN`, with over 260 MiB free. That is the script's clock, and not a lack of room: it resends such a batch only in a round's first 30 s.
+Three later runs passed, at a load average of 180 to 370, with all cores, with two and with one. Their rounds took 11 to 27 s. On one core each member's thread for requests ran for 2.3 s in all, and waited for a processor for 85 s.
+No write got `OOM`, and at least 220 MiB were free after each round.
 
 **The tests.** `room_on_a_shared_disk_goes_to_the_member_that_claims_it_first`, `a_flush_on_a_short_disk_waits_for_the_room_that_another_members_job_has_claimed`, and
 `regressions/outage/members_that_share_a_disk_fill_it.py`.

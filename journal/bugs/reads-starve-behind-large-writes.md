@@ -16,7 +16,7 @@ Answering the younger writes as unavailable would have spaced their resends. It 
 
 **What is left.** In 13 further seeds, at a load average of 150 to 250 on 32 cores, members stayed under 254 MiB, gateways grew by at most 361, and deletions worked within 0.6 s of the load's end.
 But with many clients a read still waited for up to 13 s, mostly while a member waited for a processor. In one seed with 128 clients, three writers' connections timed out after 60 s,
-which wasn't traced. In another, a full disk that a shrink was filling had only 2 MiB left.
+which is [a matter of throughput](large-writes-go-unread-for-a-minute.md). In another, a full disk that a shrink was filling had only 2 MiB left.
 
 **Cost.** A member may hold 18 MiB more, and large writes that find no room may cross the network several times.
 

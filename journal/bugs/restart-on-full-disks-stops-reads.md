@@ -35,5 +35,15 @@ The two weren't tried apart. Together they passed the script's nine restarts in 
 **What is left.** Any such room is finite. A log could go round in its own blocks only if old entries could be flushed, and a table needs room too.
 The coordinators' room also loses a little at most compactions, and in that run their log stopped growing at the 16th restart. Reads still came back after each, probably only because the member did.
 
+**Another attempt** let a log that has no room left [delete its older mirrors](../attempts/full-log-takes-old-mirrors.patch), which `EBB_MIRRORS=1` turns on. Both runs were of debug builds, at a load average of 180 to 370 on 32 cores.
+
+| | Reads stopped at restart |
+| --- | --- |
+| As it is | 40 |
+| The log takes old mirrors | 21 |
+
+It gains nothing, and wasn't kept. A listing of one volume after each restart shows why: a store on a full disk [gives up its mirrors](../floor-of-free-space.md) anyway, and had none left by the third restart. So the difference is probably chance.
+That volume's log grew from 6.1 to 10.5 MiB, and took the 4 MiB that were kept for it. Tables took another 0.5 MiB, and the coordinator's spare room fell from 2.3 to 0.5. Reads came back once space was freed, and no key was lost.
+
 **Tests.** `outage/restart_on_full_disks_stops_reads`, `outage/coordinators_log_on_full_disks_stops_reads`, and `room_for_many_replicas_epochs_goes_to_a_log_that_needs_it_and_is_then_taken_again`.
 `a_coordinators_host_fills_up_and_the_others_carry_on` needs the log to run out of room, so it takes that room away first.
