@@ -38,3 +38,11 @@ The check said that a member went 0.4 s into its hold of 8 s. It had been draine
 asked for it again, while the pause kept it excluded and empty. The check took that one for a new leaver, and began everyone's hold anew at its second record.
 
 Such a member's hold now counts from when the database began to show it as drained. Our first correction gave it no promise at all, which a second reader found too loose.
+
+## Writes that a lone stand-in's log rightly stopped (1802001893)
+
+One of 2,000 seeds failed with "the disk is nearly full", which the check never allowed. No copy had filled a disk. A zone's other member was down, the one that stood in had no more room than the shard's size, and values of 100 kB soon made its log half as large as
+the shard. [The manual says](../../docs/capacity.md#room-that-is-kept-free) that such a shard refuses new data, and that rule is newer than the check.
+
+The check now allows a refusal only if each member and each shard that it names had such a log, on such a disk, within the last 3 s. It goes by the members' reports and the simulated disks, and doesn't ask whether another member could have stood in.
+The check that no copy fills a disk is unchanged. `a_lone_stand_ins_long_log_stops_writes_only_while_its_disk_is_cramped` keeps the seed.

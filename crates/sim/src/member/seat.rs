@@ -151,7 +151,10 @@ impl World {
         let Some(&(member, _)) = self.seated(id).and_then(|(seat, ..)| seat.sessions.get(&session)) else {
             return;
         };
-        report.iter_mut().for_each(|report| self.space.weigh(member, report));
+        if let Some(report) = &mut report {
+            self.space.weigh(member, report);
+            self.space.note_logs(member, report, self.env.now);
+        }
         let (seat, now, _) = self.seated(id).expect("it has the session");
         match report {
             Some(report) => seat.handle(now, quorum::Input::Report { session, member, report }),

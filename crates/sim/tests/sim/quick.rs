@@ -159,6 +159,11 @@ fn a_given_up_member_that_splits_as_it_wakes_commits_nothing_anew() {
 }
 
 #[test]
+fn a_lone_stand_ins_long_log_stops_writes_only_while_its_disk_is_cramped() {
+    assert_eq!(ebb_sim::run(1802001893).err(), None);
+}
+
+#[test]
 fn a_drain_ends_after_a_recovery_that_finds_two_members_due_to_rest() {
     assert_eq!(ebb_sim::run(1799760294).err(), None);
 }

@@ -4,20 +4,21 @@
 //! `neighbours` has the other clusters, which are resized at moments that this cluster's plans know nothing of.
 //!
 //! Data that comes by any other way than a copy (a first write, or an old disk put back) brings its own room with it.
-//! So a disk that fills was filled by Ebb.
+//! So a disk that fills was filled by Ebb. Logs take no room here, but a stand-in's long log may stop its shard's writes
+//! on a disk that has no more room than the shard's copy needs (docs/capacity.md, "Room that is kept free").
 
 mod neighbours;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ebb_protocol::admin::Hindrance;
+use ebb_protocol::admin::{Blockage, Hindrance};
 use ebb_protocol::capacity::{
     Account, DiskReport, DiskSpace, LOG_RESERVE_BYTES, Limit, Purpose, Shortage, Usage,
 };
 use ebb_protocol::control::Report;
 use ebb_protocol::sharding::Sharding;
 use ebb_protocol::store::Store;
-use ebb_protocol::{BootId, COPIES, MemberId, ShardId};
+use ebb_protocol::{BootId, COPIES, MemberId, ShardId, Time};
 use ebb_replication::CopyRequest;
 use rand::{Rng, SeedableRng};
 use tracing::info;
@@ -32,6 +33,8 @@ const MIB: u64 = 1 << 20;
 const NEIGHBOURS: [&str; 2] = ["east", "west"];
 /// A cluster on small disks that isn't created by then gets larger ones.
 const CREATION_PATIENCE: std::time::Duration = std::time::Duration::from_secs(60);
+/// How long a refusal may still be shown once its reason is gone, since reports and observations both lag.
+const REFUSAL_LAG: std::time::Duration = std::time::Duration::from_secs(3);
 
 pub struct Space {
     random: Random,
@@ -44,6 +47,10 @@ pub struct Space {
     /// So small that changes are refused and copies wait, until the faults stop.
     is_small: bool,
     was_stormy: bool,
+    /// Stand-ins whose logs are at least half as large as their shards, by their latest reports.
+    long_logs: BTreeSet<(MemberId, ShardId)>,
+    /// When each of those last had no room beside its shard's copy.
+    cramped_at: BTreeMap<(MemberId, ShardId), Time>,
 }
 
 struct Disk {
@@ -89,6 +96,8 @@ impl Space {
             volumes: BTreeMap::new(),
             is_small,
             was_stormy: false,
+            long_logs: BTreeSet::new(),
+            cramped_at: BTreeMap::new(),
         };
         (0..space.disks.len()).for_each(|disk| space.disks[disk].measured = space.measure(disk));
         space
@@ -151,6 +160,35 @@ impl Space {
         let Usage { data, reserved, largest_shard } = self.measure(disk).usage;
         let least = LOG_RESERVE_BYTES + largest_shard + (data + reserved) * 4 / 3;
         self.disks[disk].size = self.disks[disk].size.max(least);
+    }
+
+    fn note_cramped(&mut self, now: Time) {
+        for &(member, shard) in &self.long_logs {
+            let disk = self.volumes.get(&member).map(|volume| self.disks[volume.disk].measured);
+            if disk.is_some_and(|it| it.refuses_writes_to(self.size_of(member, shard))) {
+                self.cramped_at.insert((member, shard), now);
+            }
+        }
+        self.cramped_at.retain(|_, at| now < *at + REFUSAL_LAG);
+    }
+
+    /// Whether long logs on cramped disks explain every member and every shard that the refusal names.
+    fn is_for_long_logs(&self, Blockage { members, shards, .. }: &Blockage) -> bool {
+        let is_cramped = |member, shard| self.cramped_at.contains_key(&(member, shard));
+        members.iter().all(|&member| shards.iter().any(|&shard| is_cramped(member, shard)))
+            && shards.iter().all(|&shard| members.iter().any(|&member| is_cramped(member, shard)))
+    }
+
+    pub fn note_logs(&mut self, member: MemberId, report: &Report, now: Time) {
+        let Report::Heartbeat(heartbeat) = report else { return };
+        for size in &heartbeat.sizes {
+            if size.bytes == 0 && size.backlog_bytes >= self.size_of(member, size.shard) / 2 {
+                self.long_logs.insert((member, size.shard));
+            } else {
+                self.long_logs.remove(&(member, size.shard));
+            }
+        }
+        self.note_cramped(now);
     }
 
     /// Puts nominal sizes and the member's disk into its report.
@@ -229,9 +267,10 @@ impl World {
             space.check(disk);
             space.disks[disk].measured = space.measure(disk);
         }
+        space.note_cramped(self.env.now);
         let blocked = self.story.fresh_observation(self.env.now).into_iter().flat_map(|seen| &seen.blocked);
-        for blockage in blocked {
-            require!(Invariant, blockage.kind != Hindrance::Full, "{}", blockage.text);
+        for blockage in blocked.filter(|it| it.kind == Hindrance::Full) {
+            require!(Invariant, space.is_for_long_logs(blockage), "{}", blockage.text);
         }
     }
 
