@@ -46,3 +46,9 @@ the shard. [The manual says](../../docs/capacity.md#room-that-is-kept-free) that
 
 The check now allows a refusal only if each member and each shard that it names had such a log, on such a disk, within the last 3 s. It goes by the members' reports and the simulated disks, and doesn't ask whether another member could have stood in.
 The check that no copy fills a disk is unchanged. `a_lone_stand_ins_long_log_stops_writes_only_while_its_disk_is_cramped` keeps the seed.
+
+## A file that a rollout never applied (1803000186, with `--sizes`)
+
+The check said that a file with 9 members was ignored, though the last one applied had 6. That one never was. It had the size that the autoscaler had chosen, and came in a rollout, which [gave way](../../docs/rollouts.md) to someone's edit.
+The check knew a step's end only by its no longer waiting, and the size was the file's either way. It now takes a skipped step to have asked for nothing, so a change of size by such a step fails too.
+`the_file_of_a_skipped_step_is_not_the_last_applied` keeps the seed.

@@ -195,6 +195,12 @@ impl Story {
         self.model.core.objects().step_of(NAME).is_some_and(|(_, it)| it.stage == StepStage::Waiting)
     }
 
+    /// The latest rollout gave way to a person's request, so its file was never applied.
+    fn has_skipped_its_step(&self) -> bool {
+        let latest = self.model.core.objects().rollouts.values().max_by_key(|it| it.number);
+        latest.is_some_and(|it| it.steps.iter().any(|step| step.stage == StepStage::Skipped))
+    }
+
     fn check_request(&mut self, ask: Ask, size: u32) {
         let asked = match ask {
             Ask::File(members) if members == self.applied || self.had.contains(&members) => self.size,
@@ -247,6 +253,7 @@ impl Story {
             self.grown_to.extend((size > was).then_some(size));
         } else if !self.has_a_waiting_step()
             && let Some(ask) = self.in_a_rollout.take()
+            && !self.has_skipped_its_step()
             && (size != was || ask == Ask::File(size))
         {
             self.check_request(ask, size);

@@ -23,6 +23,11 @@ fn a_cluster_has_the_size_that_was_last_asked_for() {
 }
 
 #[test]
+fn the_file_of_a_skipped_step_is_not_the_last_applied() {
+    assert_eq!(ebb_sim::fleet::sizes::run(1803000186).err(), None);
+}
+
+#[test]
 fn a_leaver_keeps_to_the_limits_of_the_request_that_it_leaves_for() {
     assert_eq!([1799631674, 1799631627].map(|seed| ebb_sim::fleet::limits::run(seed).err()), [None, None]);
 }
