@@ -34,7 +34,14 @@ These are first runs on a release build of 8a41cc67, three stories at a time, at
 | 31366, `hand-overs` | A read timed out at the old gateway in a hand-over. Equal reads were refused at the next for 3.2 s | By all signs it was redirected, and raised a fence. The audit looks for the `MOVED`, which its client never read |
 | 7915, only `hand-overs`, after the fix | 3 of 893 refusals. Two came 3.1 s after the first refusal, but the audit counted from an equal call on a connection that was already closed. One came 4.07 s after it, where two equal calls had been redirected, and each raises the fence anew | The audit miscounts |
 
-So `only-a-delay` will often break until it knows the last three causes. Each would excuse more than it does today, and so needs a second reader.
+So `only-a-delay` can break until it knows the last three causes. Each would excuse more than it does today, so we left it as it is.
+
+Seed 8101 ran on a development build of f0169ab0, at a load of 200 to 300, with no check changed. **It failed too,** though `only-a-delay` held for all 10,737 refusals, and its 1,966,217 requests showed no loss or wrong answer.
+
+| Story | What broke | What the record showed |
+|---|---|---|
+| `hand-overs` | `stays-open` and `proxy-serves`, for two calls | The audit's client sent its first call 1.4 s after it had connected to a sealed gateway. That closes a connection after 1 s unused, and the audit allows it only after 2 s. The manual gives no time |
+| `main` | `converges` and `exit-codes`. The story ended there, and left three checks untested | The audit's kills of one member began [the test of the config](../docs/spec.md), as the manual says. The story knows that case only if one of its samples shows two restarts and the signal, and none did |
 
 ### The last check of 0.6.0
 
