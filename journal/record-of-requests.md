@@ -57,6 +57,23 @@ frozen keepers, long enough for the operator to be moved. It now waits 3 s for s
   places, so switching off six beside a cluster of three stopped it from growing (`most_keepers_die_together`). They now only stand in. Small fleets have fewer copies for it, but still one in each zone.
 - If an unsaved destruction is lost with the store after it has deleted some folders, the cluster returns without them, and waits until its spec is applied once their hosts are back.
 
+## A request that turns up later
+
+In `unsaved_request_turns_up_later`, a pause reaches one keeper of three, and exits 1. The store goes back, and `status` shows no pause. Then that keeper returns, and the cluster is paused.
+
+We built two ways to bury such a request, both in [one patch](attempts/bury-unsaved-requests.patch). Each passes that script, and the simulator's 303 seeds of lost stores.
+
+| Way | Tests of the core that then fail |
+|---|---|
+| Renumber every record when a term begins | 2 |
+| Once a term has begun, drop any news from an earlier one | 4 |
+
+Both fail in the same way. "Most keepers lacked it" doesn't show that a request was never saved, since those keepers may have old disks. In
+`a_destruction_waits_for_every_keeper_since_one_may_have_an_old_disk`, both buried a `deletionProtection` that had exited 0, and the cluster was then destroyed. Both also left tombstones for a restored cluster's folders.
+The simulator passed, so its seeds don't reach these cases.
+
+A late record looks the same whether it was acknowledged or not. Letting it win revives a request that somebody did make, and that said it had taken effect. Burying it can lose data. So it still wins.
+
 ## An independent test
 
 These held on real processes: 15 keepers retired in a shrink and switched off, two zones of five down through a lost and an old store, creations just after each of six failovers, full disks

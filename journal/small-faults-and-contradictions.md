@@ -19,7 +19,7 @@ Models that read the journal and the manual at 200e88c9 listed these. Most had o
 | D5.5 | A cluster is `converged` while a retired host's gateway takes writes | Open. To the orchestrator, a host that is cut off from it alone looks dead, and [a dead one's retirement must end](hand-over.md#the-seal). Members could report the gateways that they hear, which needs a new message and wasn't tried. `converged_beside_an_unsealed_gateway` also shows that `status` warns, and that the host isn't safe to stop. |
 | D5.6 | A wrong clock sticks | [Fixed](bugs/wrong-clock-outlives-its-controller.md). |
 | D5.8 | A slow zone passes for a distant one | Open. `a_zone_that_turns_slow_while_every_pod_restarts_is_sidelined` |
-| D5.9 | Events and forecasts miss things | Open: 6 of 10 quick restarts left no event. `brief_state_leaves_no_event`. The forecast of room now counts new logs, and its remainder is `largest_admitted_growth_refuses_writes`. [A dry run's short estimate](reading-back.md) is shown, in its arithmetic only, by `a_dry_run_allows_for_a_disk_whose_reads_and_writes_share_a_limit`. |
+| D5.9 | Events and forecasts miss things | Open: 6 of 10 quick restarts left no event, and [a fix was tried](bugs/brief-state-leaves-no-event.md). `brief_state_leaves_no_event`. The forecast of room now counts new logs, and its remainder is `largest_admitted_growth_refuses_writes`. [A dry run's short estimate](reading-back.md) is shown, in its arithmetic only, by `a_dry_run_allows_for_a_disk_whose_reads_and_writes_share_a_limit`. |
 | D5.10 | A member's number is used twice | It doesn't happen with an old store: `an_old_store_does_not_reuse_the_number_of_an_empty_volume_on_a_host_that_stays_away`. The keepers hold the last number, and the simulator's check no longer has an exception for recoveries. |
 
 ## Contradictions
