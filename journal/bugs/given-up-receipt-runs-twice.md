@@ -13,6 +13,10 @@ A floor wasn't possible, since the generations were in the rows that are lost. W
 
 **Cost.** The mark is for good: in those slots, a gateway's first write gets `UNCERTAIN` if a failover leaves it in doubt. A list's page has a new variant, written only by a salvage.
 
+**An attempt to end the mark** is [`restarted-list-ends-its-mark.patch`](../attempts/restarted-list-ends-its-mark.patch). It takes a session whose generation is far above a seat's for one that began after the restart.
+`long_after_its_restart_a_list_...` then passes, with the other tests of the lists. But the patch's own test shows a write that ran before the restart being due again, when other gateways' clocks are behind.
+Both tests leave the same seats and send the same request, so no rule that goes by those can pass both. It wasn't kept.
+
 **A first copy that comes late.** It counts as new, though a later copy may have run before the recovery. A write's first copy was already stopped by the [fence](uncertain-lands-later.md),
 since an epoch takes no copy that was sent before it began. The test that said otherwise left the fence out. But a numbered read, or a request to drop receipts, didn't have to pass it. Such a copy got its
 session a seat, and the next copy of a write that had followed it then ran again. Now every numbered request passes the fence. So those two kinds also take one more round trip when they come first in an

@@ -23,7 +23,7 @@ At that rate even a fair line is about a minute long.
 
 Counting the unread time toward a request's 30 s was only weighed. It would bound the wait, but refuse the bulk loads that now wait for their turn.
 
-**Test.** That seed. It wasn't run on a machine with cores to spare.
+**Test.** That seed. It held once at a load average of about 110, and wasn't run on a machine with cores to spare.
 
 ## The generator's check of waits
 
@@ -32,7 +32,7 @@ Failovers are checked in a shrink too, as any sampled map in which a shard has u
 
 ## Fresh seeds
 
-These are the first runs of debug builds, at a load average of 180 to 380 on 32 cores. Of the seeds 8101 to 8122, 17 held and five failed. 8101, 8103, 8106, 8108 and 8110 had `CLIENTS=1`.
+These are the first runs of debug builds, at a load average of 110 to 380 on 32 cores. Of the seeds 8101 to 8124, 19 held and five failed. 8101, 8103, 8106, 8108, 8110 and 8124 had `CLIENTS=1`.
 
 | Seed | What failed | Later runs |
 |---|---|---|
@@ -42,5 +42,5 @@ These are the first runs of debug builds, at a load average of 180 to 380 on 32 
 | 8117 | With full disks, 128 clients and a shrink, a disk reached 0 MiB free. Deletions worked 1.0 s after the load. The cause is unknown | Two, with 15 and 41 MiB left |
 | 8122 | Such a wait of 0.53 s | None |
 
-No member passed 246 MiB, and no gateway grew by over 348. The check doesn't leave out the gateway's or the client's own wait for a processor, which may explain the long waits.
-With nothing left out, only one of the 12 runs with one client kept every read within 0.5 s. So that target is still to be shown on a machine with cores to spare.
+No member passed 246 MiB, and no gateway grew by over 363. The check doesn't leave out the gateway's or the client's own wait for a processor, which may explain the long waits.
+With nothing left out, only one of the 14 runs with one client kept every read within 0.5 s. So that target is still to be shown on a machine with cores to spare.

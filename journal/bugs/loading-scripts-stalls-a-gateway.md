@@ -20,7 +20,7 @@ load meanwhile. The longest wait fell to 0.6 s, in a debug build at a load avera
 
 **It came back on a starved machine.** At a load average of 240 to 310 on 32 cores, the gateway's eight threads had less than one processor between them, and each spent its own reserve.
 So only one thread at a time may now draw over 5 ms. In alternating runs, the longest wait fell from 5.5, 6.0 and 6.1 s to 2.3, 1.4 and 2.1 s, and no write got `UNCERTAIN` any more.
-The script allows 1.8 s, so it can still fail at such a load. One reserve for all threads was only weighed: eight clients that load the same slow script at once would use it up, and none would succeed.
+The script allows 1.8 s, so it can still fail at such a load. At about 110 it passed twice, with 1.2 and 0.9 s. One reserve for all threads was only weighed: eight clients that load the same slow script at once would use it up, and none would succeed.
 
 **Cost.** A system call for each 256 bytes of a new script. A slow script may be refused for 3 s after another, or while another loads.
 

@@ -29,4 +29,4 @@ A later run had the leader at 145 MiB before any write, and the others at 111. W
 
 **Tests.** `a_member_with_many_replicas_keeps_less_unflushed` in `crates/storage/tests/storage/space.rs`, and `regressions/outage/many_shards_pass_memory_bound.py`.
 
-At a load average of about 250, two later runs of debug builds ran out of the script's 150 s, and gave no figure.
+At a load average of 110 to 330, three later runs of debug builds ran out of the script's 150 s, and gave no figure.
