@@ -38,7 +38,7 @@ const FOR_THE_TOKEN: [(&str, &str); 17] = [
     ("GET", "/apis/ebb/v1/clusters/db/scale"),
 ];
 /// The rest, each with the first of [`ROLES`] that may use it. They name nothing that exists.
-const FOR_SOME_ROLES: [(&str, &str, &str); 16] = [
+const FOR_SOME_ROLES: [(&str, &str, &str); 18] = [
     ("DELETE", "/api/v1/namespaces/default/pods/no-1", "operator"),
     ("POST", "/api/v1/namespaces/default/pods/no-1/eviction", "operator"),
     ("DELETE", "/apis/ebb/v1/volumes/no-1", "operator"),
@@ -54,7 +54,9 @@ const FOR_SOME_ROLES: [(&str, &str, &str); 16] = [
     ("POST", "/rpc/v1/programs", "admin"),
     ("PUT", "/rpc/v1/programs", "admin"),
     ("GET", "/rpc/v1/programs/0", "none"),
+    ("PUT", "/rpc/v1/programs/0", "none"),
     ("POST", "/rpc/v1/peer", "none"),
+    ("POST", "/rpc/v1/salvage", "none"),
 ];
 const BY_BODY: [&str; 4] = ["/rpc/v1/request", "/rpc/v1/query", "/rpc/v1/controller", "/rpc/v1/identity"];
 const ROLES: [&str; 4] = ["join", "viewer", "operator", "admin"];
@@ -208,6 +210,10 @@ fn a_hosts_certificate_changes_nothing_by_any_route_and_opens_none_once_it_has_e
                 // A machine with an earlier release can join only once it has fetched the program, and none has this hash.
                 let refusal = if (method, path) == ("GET", "/rpc/v1/programs/0") { 404 } else { 409 };
                 assert_eq!(status(&applicant), refusal, "{method} {path} at {row}");
+            }
+            // A host may give back a program that an upgrade names, so the answer depends on who leads.
+            if (method, path) == ("PUT", "/rpc/v1/programs/0") {
+                continue;
             }
             if least != "join" && !["GET", "HEAD"].contains(&method) || FOR_VIEWERS.contains(&path) {
                 assert_eq!(status(&live), 403, "{method} {path} at {row}");
