@@ -195,10 +195,13 @@ impl Story {
         self.model.core.objects().step_of(NAME).is_some_and(|(_, it)| it.stage == StepStage::Waiting)
     }
 
-    /// The latest rollout gave way to a person's request, so its file was never applied.
+    /// The latest rollout gave way to a person's request or cancel, so its file was never applied.
     fn has_skipped_its_step(&self) -> bool {
         let latest = self.model.core.objects().rollouts.values().max_by_key(|it| it.number);
-        latest.is_some_and(|it| it.steps.iter().any(|step| step.stage == StepStage::Skipped))
+        let is_left_out = |step: &RolloutStep| {
+            matches!(step.stage, StepStage::Skipped | StepStage::Dropped) && step.started_at.is_none()
+        };
+        latest.is_some_and(|it| it.steps.iter().any(is_left_out))
     }
 
     fn check_request(&mut self, ask: Ask, size: u32) {

@@ -24,7 +24,7 @@ fn a_cluster_has_the_size_that_was_last_asked_for() {
 
 #[test]
 fn the_file_of_a_skipped_step_is_not_the_last_applied() {
-    assert_eq!(ebb_sim::fleet::sizes::run(1803000186).err(), None);
+    assert_eq!([1803000186, 1805000137].map(|seed| ebb_sim::fleet::sizes::run(seed).err()), [None, None]);
 }
 
 #[test]
