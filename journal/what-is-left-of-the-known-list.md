@@ -22,9 +22,9 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 |---|---|---|
 | Every replica boots from a snapshot, and no witness is left | [Unfixable](bugs/three-snapshots-of-the-last-moment.md) | Read |
 | The same beside a member that stays up | Fixed before 0.6.1 | Ran `three_snapshots_beside_a_member_that_stays_up` |
-| The same if only a gateway stays up, the machines are back within 2 s, or the write is under 0.1 s old | To attempt. [Each has a witness](bugs/three-snapshots-of-the-last-moment.md) that Ebb doesn't use | Read |
+| The same if only a gateway stays up, the machines are back within 2 s, or the write is under 0.1 s old | [Attempted](bugs/three-snapshots-of-the-last-moment.md) for the last two. Nothing was built for the gateway, which needs a new format | Ran. The gateway's case shows on real processes, and the others in the model |
 | The last log block is spoilt on all three replicas | [Unfixable](bugs/three-spoilt-last-frames-pass-in-silence.md) | Read |
-| For 30 s, that passes for a torn write | To attempt, with a late sync of [the trailer](bugs/flipped-last-frames.md) | Read |
+| For 30 s, that passes for a torn write | [Closed](bugs/flipped-last-frames.md), since the window is about a second | Ran `spoilt_last_frames_are_noticed_after_seconds` |
 | Two coordinators go back, and no member that returns noted their last commits | [Unfixable](bugs/two-old-coordinators-after-a-reboot.md) | Read |
 | The store and every machine in reach go back to before the present hosts | [Unfixable](bugs/old-store-beside-old-coordinators.md) | Read |
 | They go back to before a cluster's first write | [Unfixable](bugs/sole-voter-with-a-partial-list.md) | Read |
@@ -33,17 +33,20 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 | One `ebb forget` covers a second absence, if no operator ran between | [Attempted](bugs/old-forget-covers-a-second-absence.md). The review couldn't provoke the rest | Read |
 | A running machine is cloned, or an original or a disk's snapshot starts beside its copy | [Unfixable](../docs/guarantees.md#clones-and-copies) | Read |
 | A bit flips before the first checksum, or in a decision | [Unfixable](rows-in-memory.md#what-isnt-covered) | Read |
-| A bit flips in a cached Bloom filter | To attempt. It was [left out for its cost](rows-in-memory.md#what-isnt-covered) | Read |
+| A bit flips in a cached Bloom filter | [Fixed](bugs/flipped-filter-hides-a-key.md) | Ran a unit test |
 | Both right replicas fail before a comparison, and all copies come from the odd one | [Attempted](bugs/drain-copies-the-odd-replica.md) | Read |
 | `ebb recover` sets aside the tables above a run that a split had trimmed | [Fixed](bugs/recover-loses-tables-above-a-trimmed-run.md), apart from gaps that 0.6.0 left | Ran `recover_loses_tables_above_a_trimmed_run` |
 | It can't pass an entry that every log has lost | [Attempted](bugs/hole-beside-damaged-logs.md) | Read |
-| It stops at a split or epoch that no manifest has, and sets aside [tables from before the finalize, or above a damaged one](tables-that-name-their-entries.md#what-is-left) | To attempt | Read |
-| A chosen replica with a hole takes 1 MiB of rejected rows | [Fixed](bugs/chosen-replica-takes-rejected-rows.md) for the keys that it can read. To attempt in `ebb recover` | Ran `chosen_replica_takes_rejected_rows` |
+| It stops at a split or epoch that no manifest has | [Fixed](bugs/lost-split-frame-costs-keys.md) before 0.6.1, but for two reasoned cases | Ran `every_sound_entry_is_recovered_with_no_manifest_file` |
+| It sets aside tables above a damaged one | [Attempted](tables-that-name-their-entries.md#an-attempt-at-the-runs-above-a-damaged-table) | Ran |
+| It sets aside tables from before the finalize | Unfixable in the old format, which names no entries | Read |
+| A chosen replica with a hole takes 1 MiB of rejected rows | [Fixed](bugs/chosen-replica-takes-rejected-rows.md) for the keys that it can read, in `ebb recover` too | Ran `chosen_replica_takes_rejected_rows`, and the store's test for `ebb recover` |
+| A proof misses damage from a wait of under 5 s | [Attempted](readings-after-a-wait.md#an-attempt-to-drop-the-5-s) | Ran |
 | A cancelled choice stays in force | [Fixed](bugs/cancelled-choice-decides-after-a-forget.md) | Ran `cancelled_choice_decides_after_a_forget` |
-| `--recover-controllers` without the best log loses records of the ledger | To attempt. [A merge was weighed](bugs/one-old-controller-erases-the-ledger.md) | Read. Another test saw it |
+| `--recover-controllers` without the best log loses records of the ledger | [Fixed](bugs/one-old-controller-erases-the-ledger.md), once that log's controller rejoins | Ran `recovered_controllers_lose_the_ledger` |
 | Three bugs of 0.5.0 stay until its upgrade is finalized | [Unfixable](../docs/upgrades.md#what-waits-for-the-finalize) in the old format | Read |
 | A cancel that exited 1 is lost if the store goes back | [Attempted](bugs/unsaved-cancel-is-lost.md) | Read |
-| An unsaved request turns up later | To attempt ([the record of requests](record-of-requests.md)) | Read |
+| An unsaved request turns up later | [Attempted](record-of-requests.md#a-request-that-turns-up-later) | Ran `unsaved_request_turns_up_later`, which fails |
 | An old store drops a retirement that was made after its host had been away | Closed | Ran another model's script, which isn't kept |
 | A slow proof's nonce is 31 s old, and its reading 30 minutes | Attempted. [The last check is 3 s old](bugs/slow-proof-is-older-than-3-s.md), and [a wait voids a reading](readings-after-a-wait.md) | Read |
 | A disk's own cache hides a bad sector from a proof | Unfixable, since such a disk answers as a sound one does (`proof_reads_the_disks_own_cache`) | Read. Another test saw it |
@@ -78,15 +81,15 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 | ioredis scans nothing, or reorders writes, after its idle connection has ended | [Unfixable](bugs/spare-node-strands-a-new-ioredis.md). It does so at Valkey too | Read |
 | `EXAT` keys expire early if every clock in reach is fast | [Unfixable](time-of-day.md#what-is-left) | Read |
 | A pause that the clocks don't show reorders writes, ends keys and ages a proof | [Unfixable](../docs/guarantees.md#clocks) | Read |
-| `PEXPIRETIME` is early after a failover on slow links | [To attempt](bugs/failover-makes-pexpiretime-early.md) | Ran. It shows, by 122 ms |
-| Keys live too long after an unlogged step of the clocks and two failures | [To attempt](bugs/unlogged-clock-step-lengthens-lives.md) | Ran. It shows |
+| `PEXPIRETIME` is early after a failover on slow links | [Fixed in part](bugs/failover-makes-pexpiretime-early.md), on even links | Ran. It is 5 to 34 ms early, and was 80 to 115 |
+| Keys live too long after an unlogged step of the clocks and two failures | [Fixed in part](bugs/unlogged-clock-step-lengthens-lives.md), if a second machine returns within 15 s | Ran |
 | One `PTTL` was 11 ms low after a crash | Untraced | Ran four crashes, which didn't show it. That is too few to close it |
 | Some hand-overs reorder writes until an upgrade from 0.5.0 is finalized | [Unfixable](../docs/upgrades.md#what-waits-for-the-finalize) in the old format | Read |
 | An ioredis with `scaleReads` that 0.5.0 has moved lets a read pass a write | [Attempted](bugs/hand-over-reorders-ioredis-replica-reads.md) | Read |
 | Asyncio redis-py before 8.1 can run a write twice in a hand-over | To attempt | Read, in [the manual](../docs/client-details.md#what-clients-see-in-a-hand-over) |
 | go-redis 5 sends pipelines out of order | Unfixable, since the library sends them so | Read, in [the manual](../docs/clients.md#connecting) |
 | `DBSIZE` counts receipts of the first release | [Fixed](bugs/dbsize-counts-old-receipts.md) before 0.6.1 | Ran `large_shard_counts_old_receipts` |
-| `DBSIZE` is too high for [a replica that was rebuilt from labels](tables-that-name-their-entries.md#what-is-left) | To attempt | Read |
+| `DBSIZE` is too high for a replica that was rebuilt from labels | [Fixed](bugs/dbsize-counts-rebuilt-runs-twice.md) | Ran the store's test |
 | A member whose rows were changed serves them until a comparison, and a repair may copy it | Attempted, [beside copies](comparing-beside-copies.md) and [in repairs](bugs/shrink-doubles-an-odd-replica.md) | Read |
 
 ## Rights
@@ -95,16 +98,16 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 |---|---|---|
 | Cut-off controllers take a revoked token for 5 s | [Attempted](bugs/cut-off-controllers-take-a-revoked-token.md) | Read. Another test couldn't show the rest, since its recovery took over 6 s |
 | A copy of a control machine from before its first host takes a revoked token | [Fixed](bugs/revoked-token-makes-another-at-an-early-copy.md) with `--from-copy`. Unfixable without, since it equals a new installation | Ran `revoked_token_makes_another_at_an_early_snapshot` |
-| A port that can't reach the orchestrator keeps ended passwords, and a host serves metrics to revoked tokens | To attempt. A lease would end them, but would stop clients whenever the orchestrator is down | Read, in [the manual](../docs/security.md#users) |
-| After 10 s, `ebb user` [no longer names](bugs/removed-user-writes-at-an-unheard-local-gateway.md) such a local gateway | To attempt | Read |
+| A port that can't reach the orchestrator keeps ended passwords, and a host serves metrics to revoked tokens | [Attempted](bugs/cut-off-host-keeps-ended-rights.md) | Ran `cut_off_host_keeps_ended_rights`, which fails |
+| After 10 s, `ebb user` no longer names such a local gateway | [Fixed](bugs/silent-local-gateway-is-not-named.md), but for a shared token after a change of leader | Ran `silent_local_gateway_is_not_named` |
 | One wrong clock at the orchestrator's start ends an overlap or revives a token | [Fixed](credentials-and-clocks.md), with [some limits](credentials-and-clocks.md#what-is-left) | Ran `one_wrong_clock_at_a_start_ends_an_overlap` |
 | The same beside a late keeper | [Fixed](bugs/tie-of-clocks-ends-credentials.md) | Ran `one_clock_and_a_late_keeper_end_credentials`, which fails on `8a41cc67` and passes on the later build |
 | In a rotation, the authority's old key still speaks for awaited machines | [Attempted](bugs/old_key_speaks_for_renewed_machines.md) | Read |
 | A token with a selector sees a namesake's history after a step of the clock | [Fixed](bugs/set-back-clock-shows-a-namesakes-history.md) | Ran `set_back_clock_shows_a_namesakes_history` |
 | The old shared token takes an absent host's identity | Fixed before 0.6.1 | Ran `shared_token_takes_an_absent_hosts_identity` |
-| It adds a host during a conversion, if the store was lost | [To attempt](bugs/lost-store-lets-the-shared-token-add-a-host.md) | Ran. It shows |
+| It adds a host during a conversion, if the store was lost | [Fixed](bugs/lost-store-lets-the-shared-token-add-a-host.md) | Ran `lost_store_lets_the_shared_token_add_a_host` |
 | A keeper withholds a record | Unfixable, since [it looks like an old disk](signed-records.md#what-is-left) | Read |
-| Unknown tokens aren't audited, and the audit goes with a lost store | To attempt. [Both were chosen](tokens-and-users.md#what-remains), and the manual lists the second | Ran a script that isn't kept. A mistyped token left no row, and a lost store left none of four |
+| Unknown tokens aren't audited, and the audit goes with a lost store | [Fixed](bugs/unknown-tokens-are-not-audited.md) for the first. The second is by design, and several controllers guard against it | Ran `unknown_tokens_are_audited_but_once_a_minute` |
 
 ## What to try first
 
