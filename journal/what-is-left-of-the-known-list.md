@@ -81,7 +81,7 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 | ioredis scans nothing, or reorders writes, after its idle connection has ended | [Unfixable](bugs/spare-node-strands-a-new-ioredis.md). It does so at Valkey too | Read |
 | `EXAT` keys expire early if every clock in reach is fast | [Unfixable](time-of-day.md#what-is-left) | Read |
 | A pause that the clocks don't show reorders writes, ends keys and ages a proof | [Unfixable](../docs/guarantees.md#clocks) | Read |
-| `PEXPIRETIME` is early after a failover on slow links | [Fixed in part](bugs/failover-makes-pexpiretime-early.md), on even links | Ran. It is 5 to 34 ms early, and was 80 to 115 |
+| `PEXPIRETIME` is early after a failover on slow links | [Attempted](bugs/failover-makes-pexpiretime-early.md). The fix could end keys early | Ran. It shows, by 122 ms |
 | Keys live too long after an unlogged step of the clocks and two failures | [Fixed in part](bugs/unlogged-clock-step-lengthens-lives.md), if a second machine returns within 15 s | Ran |
 | One `PTTL` was 11 ms low after a crash | Untraced | Ran four crashes, which didn't show it. That is too few to close it |
 | Some hand-overs reorder writes until an upgrade from 0.5.0 is finalized | [Unfixable](../docs/upgrades.md#what-waits-for-the-finalize) in the old format | Read |

@@ -5,7 +5,7 @@ Members' links take 60 ms each way, and the members fail in turn. Keys are writt
 With --control no member fails.
 """
 
-# Expected to fail: on a crowded machine, answers can be slower than questions, and half of that difference is left.
+# Expected to fail: a shard's offset from Unix time is known only to within a round trip.
 from harness import *
 
 LIFE_MS = 600_000

@@ -16,9 +16,6 @@ const JITTER: Micros = SECOND / 100;
 const DRIFT: Micros = SECOND;
 /// Much more than `DRIFT` is the error of some clocks, or the offset would have followed.
 const MOST_LAG: Micros = DRIFT * 3 / 2;
-/// An answer is taken to have travelled for half of its round trip, up to this. If it didn't, and this machine's clock is
-/// fast too, Unix times are that early.
-const LONGEST_WAY_BACK: Micros = SECOND / 4;
 /// January 2024. A clock that shows less was never set, and would give keys decades.
 const EARLIEST: Micros = 1_704_067_200 * SECOND;
 const LARGE_JUMP: Micros = 10 * SECOND;
@@ -131,13 +128,11 @@ impl TimesOfDay {
         let skew = self.skew(expected);
         let least_step = |others: Vec<Bounds>| {
             let steps = self.replicas.iter().copied().chain(others).map(|it| it.plus(-expected));
-            // A slow reading counts up to its middle, as far as this machine's exact clock bears that out.
-            let own = self.own - expected;
-            let granted = |Bounds { least, most }| {
-                let way_back = ((most - least) / 2).clamp(0, LONGEST_WAY_BACK);
-                if own <= most { own.clamp(least, least + way_back) } else { least }
-            };
-            steps.filter(|step| step.most >= -DRIFT).map(granted).min().filter(|step| *step > JITTER)
+            steps
+                .filter(|step| step.most >= -DRIFT)
+                .map(|step| step.least)
+                .min()
+                .filter(|step| *step > JITTER)
         };
         let step = if skew < 0 {
             Some(skew).filter(is_believed)

@@ -197,38 +197,3 @@ fn slow_questions_at_two_changes_of_primary_end_no_key_early() {
 fn slow_questions_shorten_no_life_in_a_backup() {
     check_backed_up_deadline(SLOW, QUICK);
 }
-
-fn check_new_life_in_unix_time(there: u64, back: u64) {
-    let now = stand_in(there, back).0.start_a_life();
-    let unix = age(now.millis.strict_add_signed(now.unix_offset_millis));
-    assert_eq!(unix, 10_000, "a deadline is reported wrongly, after {there} ms there and {back} ms back");
-}
-
-#[test]
-fn a_life_that_begins_after_a_slow_failover_is_no_shorter_in_unix_time() {
-    check_new_life_in_unix_time(60, 60);
-    check_new_life_in_unix_time(200, 50);
-}
-
-/// See `journal/bugs/failover-makes-pexpiretime-early.md`.
-#[test]
-#[should_panic(expected = "a deadline is reported wrongly")]
-fn a_life_is_no_shorter_in_unix_time_though_answers_are_slower_than_questions() {
-    check_new_life_in_unix_time(QUICK, 200);
-}
-
-#[test]
-fn a_fast_primary_makes_unix_times_early_only_if_questions_are_slower_than_answers() {
-    // The shard lags by 900 ms.
-    let early = |error: i64, there: i64, back: i64| {
-        let [own, least, most] = [error, -back, there].map(|millis| 1000 * (900 + millis));
-        let other = Bounds { least, most };
-        let clocks = TimesOfDay { own, replicas: vec![Bounds::exactly(own), other, other] };
-        let mut offset = clocks.offset(&ClockRecord::default(), (0, false), |_| Some(Vec::new())).unwrap();
-        offset.note_lag();
-        offset.millis - 900
-    };
-    assert_eq!([30, 60].map(|error| early(error, 60, 60)), [0, 0]);
-    assert_eq!([30, 120, 121, 3_600_000].map(|error| early(error, 120, 0)), [30, 60, 0, 0]);
-    assert_eq!(early(2000, 3000, 0), 250);
-}
