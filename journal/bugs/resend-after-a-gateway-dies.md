@@ -48,14 +48,14 @@ With `EBB_WRITE_NOTES=wait` a write starts once its note is held. With `beside` 
 | `dead_gateway_doubles_a_plain_write`, with kills 2 s apart: doubled | 8 | 8 | 8 |
 | `maintenance_doubles_writes`, with no fault in Ebb: errors | 0 | 37 | 85 |
 | `retired_hosts_double_writes`, likewise | 0 | 16 | 23 |
-| One client's median `SET`, in two rounds | 0.7, 0.6 ms | 13.1, 7.4 ms | 3.4 ms, in one |
-| `SET`s a second from 50 clients | 2,763, 5,238 | 889, 1,216 | 1,990 |
-| The same in pipelines of 64 | 15,335, 23,378 | 8,504, 8,783 | 12,535 |
-| One client's median `SET` of 256 KiB | 10.3, 7.7 ms | 23.9, 18.4 ms | 8.2 ms |
+| One client's median `SET`, in three alternating rounds | 0.7, 0.6, 0.8 ms | 13.1, 7.4, 9.0 ms | 3.4, 2.0, 2.1 ms |
+| `SET`s a second from 50 clients | 2,763, 5,238, 3,734 | 889, 1,216, 1,186 | 1,990, 3,377, 3,389 |
+| From 8, in pipelines of 64 | 15,335, 23,378, 20,404 | 8,504, 8,783, 10,185 | 12,535, 13,989, 11,525 |
+| One client's median `SET` of 256 KiB | 10.3, 7.7, 7.8 ms | 23.9, 18.4, 21.2 ms | 8.2, 10.4, 14.8 ms |
 
 So the idea works for a lone death, but only with the wait. We expected `beside` to stop most doublings, and it stopped none after a kill. Probably the resends went to the restarted gateway, which then asks nobody.
 
-**Why it wasn't kept.** The wait at least halves the rate of writes, though a millisecond of it is only polling. It misses deaths in quick succession, probably since the standby had died first. And plain retirements got errors:
+**Why it wasn't kept.** The wait about halves the rate of pipelines, and costs single writes more, though a millisecond of it is only polling. It misses deaths in quick succession, probably since the standby had died first. And plain retirements got errors:
 by the code, a gateway that is switched off leaves notes of writes that were answered, and nothing withdraws those. The patch also sends its message to any release, and leaves out local gateways and the endpoint.
 Digests in receipts need no added hop and no standby, so they remain the thing to try in the next format.
 

@@ -106,6 +106,8 @@ pub(super) struct Departure {
     /// How many requests have been redirected outside a pilot, and whether the first of those have left.
     pub unpiloted: usize,
     has_sent_redirects: bool,
+    /// When those first ones began to be kept back, and whether no more may join them.
+    first_redirects: Option<(Time, bool)>,
     /// When it was last given the end of a scan, or may have been.
     scan_ended_at: Time,
     /// It had logged in when the hand-over came to it.
@@ -126,6 +128,11 @@ impl Departure {
     /// For one that is sealed, and has had no redirect.
     pub fn drain_again(&mut self, now: Time) {
         (self.state, self.is_a_stream, self.delivered_at) = (State::Draining(now), false, None);
+    }
+
+    /// Whether a request must wait until the first redirects have left.
+    pub fn is_behind_first_redirects(&self) -> bool {
+        !self.has_sent_redirects && self.first_redirects.is_some_and(|(_, is_closed)| is_closed)
     }
 
     pub fn is_refusing(&self) -> bool {
@@ -158,6 +165,7 @@ impl<S: Socket> Connection<S> {
                     place_in_maps: None,
                     unpiloted: 0,
                     has_sent_redirects: false,
+                    first_redirects: None,
                     scan_ended_at: now,
                     was_served: false,
                     ordered_at: now,
@@ -179,8 +187,7 @@ impl<S: Socket> Connection<S> {
             self.replies.open_scan = Some((page, now));
         }
         let mut departure = self.departure.take()?;
-        departure.has_sent_redirects |=
-            departure.unpiloted > 0 && !self.is_readable && self.has_no_backlog() && !self.holds_redirects();
+        self.review_first_redirects(&mut departure, now);
         if let Some(lifted_at) = departure.lifted_at {
             // The rest of a pipeline must not run ahead of the part that was sent away.
             let end = (self.last_read + self.pauses.closing_silence()).min(lifted_at + STREAM_AFTER);
@@ -236,6 +243,19 @@ impl<S: Socket> Connection<S> {
         self.prompt_late_login(&departure);
         self.departure = Some(departure);
         alarm
+    }
+
+    /// The first redirects leave together. A stream may always have another that awaits its ticket, so its later calls wait.
+    fn review_first_redirects(&self, departure: &mut Departure, now: Time) {
+        if departure.unpiloted == 0 || departure.has_sent_redirects {
+            return;
+        }
+        let has_caught_up = !self.is_readable && self.has_no_backlog();
+        let (since, is_closed) = departure.first_redirects.get_or_insert((now, false));
+        // Only the first of ioredis's is a pilot, and the rest can be overtaken if its successor hands it on.
+        let is_due = self.library.stops_over || now >= *since + STREAM_AFTER;
+        *is_closed |= has_caught_up && is_due && self.may_be_a_stream() && self.is_its_clients_only();
+        departure.has_sent_redirects = (has_caught_up || *is_closed) && !self.holds_redirects();
     }
 
     fn notify(&mut self, departure: &mut Departure, now: Time) {

@@ -195,7 +195,11 @@ impl<S> Connection<S> {
                 Gate::SendAway(Bytes::from_static(OVERTAKEN))
             }
             State::Serving | State::Following | State::Draining(_) => Gate::Open,
-            State::Sealed if self.is_loading_a_map(departure) && !needs_only_tickets => {
+            State::Sealed if departure.is_behind_first_redirects() && may_wait => Gate::Wait,
+            State::Sealed
+                if departure.is_behind_first_redirects()
+                    || self.is_loading_a_map(departure) && !needs_only_tickets =>
+            {
                 backend.metrics().cluster_down += 1;
                 Gate::SendAway(Bytes::from_static(TOO_LATE))
             }

@@ -470,6 +470,25 @@ fn a_seal_leaves_an_idle_ioredis_connected_if_it_came_by_a_stopover() {
 }
 
 #[test]
+fn a_stream_gets_its_first_redirects_though_its_calls_come_faster_than_tickets() {
+    let mut pair = Pair::new();
+    let mut line = pair.open(OLD, "ioredis");
+    // The watch keeps it until the cut-off.
+    pair.ask(&mut line, &[WATCH]);
+    pair.begin_to_seal_old();
+    for call in 0..10_000 {
+        line.send(&[(&["INCR", &call.to_string()], None)], pair.now);
+        pair.wait(1);
+        let replies = Vec::from_iter(std::iter::from_fn(|| line.next_reply()));
+        let redirects = replies.iter().filter(|it| it.starts_with("-MOVED")).count();
+        if redirects > 0 {
+            return assert!(redirects < 50, "{redirects} were kept back");
+        }
+    }
+    panic!("it got no redirect");
+}
+
+#[test]
 fn a_redirected_watch_stops_the_next_transaction_on_its_slot_here() {
     let other_slot: &[&[&str]] = &[&["MULTI"], &["INCR", "other"], &["EXEC"]];
     let cases: [(&[&[&str]], _, _); 7] = [
