@@ -82,7 +82,7 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 | `EXAT` keys expire early if every clock in reach is fast | [Unfixable](time-of-day.md#what-is-left) | Read |
 | A pause that the clocks don't show reorders writes, ends keys and ages a proof | [Unfixable](../docs/guarantees.md#clocks) | Read |
 | `PEXPIRETIME` is early after a failover on slow links | [Attempted](bugs/failover-makes-pexpiretime-early.md). The fix could end keys early | Ran. It shows, by 122 ms |
-| Keys live too long after an unlogged step of the clocks and two failures | [Fixed in part](bugs/unlogged-clock-step-lengthens-lives.md), if a second machine returns within 15 s | Ran |
+| Keys live too long after an unlogged step of the clocks and two failures | [Fixed in part](bugs/unlogged-clock-step-lengthens-lives.md), if a second machine returns within 10 s | Ran |
 | One `PTTL` was 11 ms low after a crash | Untraced | Ran four crashes, which didn't show it. That is too few to close it |
 | Some hand-overs reorder writes until an upgrade from 0.5.0 is finalized | [Unfixable](../docs/upgrades.md#what-waits-for-the-finalize) in the old format | Read |
 | An ioredis with `scaleReads` that 0.5.0 has moved lets a read pass a write | [Attempted](bugs/hand-over-reorders-ioredis-replica-reads.md) | Read |

@@ -52,3 +52,6 @@ The check that no copy fills a disk is unchanged. `a_lone_stand_ins_long_log_sto
 The check said that a file with 9 members was ignored, though the last one applied had 6. That one never was. It had the size that the autoscaler had chosen, and came in a rollout, which [gave way](../../docs/rollouts.md) to someone's edit.
 The check knew a step's end only by its no longer waiting, and the size was the file's either way. It now takes a skipped step to have asked for nothing, so a change of size by such a step fails too.
 Our first correction left out a step that is cancelled before its turn, which seed 1805000137 then showed. `the_file_of_a_skipped_step_is_not_the_last_applied` keeps both seeds.
+
+A model that didn't write that change read it. The old check was wrong by the manual, but the new one is looser than it need be: it doesn't ask whether another member could stand in, and
+a former stand-in can stay excused for the rest of a run. Neither is mended.

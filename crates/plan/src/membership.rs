@@ -428,7 +428,7 @@ fn may_return(world: &World, member: &Member) -> bool {
 
 /// Of a zone's members, the least fit leave first and come back last. A claim holds the operator to the choice that
 /// was admitted, however disks have changed since.
-pub fn fitness(world: &World, member: &Member) -> [bool; 7] {
+pub fn fitness(world: &World, member: &Member) -> [bool; 8] {
     let undone = world.is_displaced(member);
     let newcomer = world.is_newcomer(member);
     let is_slow = [Hindrance::Sidelined, Hindrance::SlowMember]
@@ -437,7 +437,18 @@ pub fn fitness(world: &World, member: &Member) -> [bool; 7] {
     let included = member.standing != Some(Standing::Excluded);
     let has_sound_disk = member.host.and_then(Host::fault).is_none();
     let is_claimed = world.cluster.requests.claims.contains_key(&member.id);
-    [undone, included, !is_out(member), has_sound_disk, !is_slow, !newcomer, is_claimed]
+    // A displaced newcomer returns in place of its own successor, and not of a member from before the change.
+    let outranks_all = undone && !newcomer;
+    [
+        outranks_all,
+        included || undone,
+        !is_out(member),
+        has_sound_disk,
+        !is_slow,
+        !newcomer,
+        undone,
+        is_claimed,
+    ]
 }
 
 pub fn cost_to_move(world: &World, member: &Member, voters: &BTreeSet<MemberId>) -> impl Ord + use<> {

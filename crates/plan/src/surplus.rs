@@ -70,7 +70,7 @@ pub fn choose<'a>(
 }
 
 /// Members with less of this leave first, whatever that does to the replica sets.
-fn urgency(world: &World, member: &Member) -> ([bool; 7], bool, usize) {
+fn urgency(world: &World, member: &Member) -> ([bool; 8], bool, usize) {
     let place = world.snapshot.hosts_to_free.iter().position(|host| *host == member.volume.host);
     (fitness(world, member), !member.awaits_its_turn, place.unwrap_or(usize::MAX))
 }

@@ -51,9 +51,10 @@ const UNIQUE_TIME_LEAD: Micros = SECOND / 100;
 /// How many members beyond a shard are asked before its time of day goes forward.
 const OTHER_CLOCKS: usize = 8;
 /// A shard gives up this much of a lone machine's count without waiting for a second machine.
-const SMALL_LOSS: Micros = 2 * SECOND;
+const SMALL_LOSS: Micros = 8 * SECOND;
 /// How long it waits otherwise. It gives out no time meanwhile, since catching up would cut new lives short.
-const WAIT_FOR_A_SECOND_COUNT: Time = Time::from_secs(15);
+/// The wait ends before absent replicas are rebuilt, since that new epoch would begin it again.
+const WAIT_FOR_A_SECOND_COUNT: Time = Time::from_secs(10);
 
 /// Includes uncommitted entries, so it must not outlive the primary's log.
 #[derive(Default)]

@@ -174,6 +174,31 @@ fn a_member_of_a_growth_that_is_still_running_has_its_window_and_hold_when_it_le
 }
 
 #[test]
+fn a_retired_successor_returns_in_place_of_its_own_successor_and_of_no_original() {
+    for is_cancelled in [true, false] {
+        let mut model = cluster(SIX);
+        let mut members = model.members();
+        let hosts = [1, 7].map(|id| {
+            let host = model.host_of(MemberId(id));
+            model.ask(limited(retire(std::slice::from_ref(&host), false), "hold: 1h"));
+            model.run_until("the drain", |model| model.reached(Stage::Drained).contains(&MemberId(id)));
+            model.run_for(3);
+            host
+        });
+        if is_cancelled {
+            model.ask(cancel());
+        } else {
+            model.ask(retire(&hosts[1..], true));
+            members = &members ^ &BTreeSet::from([1, 7].map(MemberId));
+        }
+        model.run_for(30);
+        model.skip(Duration::from_hours(2));
+        model.converge();
+        assert_eq!(model.members(), members, "{is_cancelled}");
+    }
+}
+
+#[test]
 fn a_retirement_that_is_lifted_drops_its_new_member_at_once() {
     let mut model = cluster(SIX);
     let (members, host) = (model.members(), [model.host_of(MemberId(1))]);
