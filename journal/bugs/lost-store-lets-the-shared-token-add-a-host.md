@@ -12,6 +12,6 @@ certificate: it counts only from the address of a host that the store knows. So 
 
 Our first plan was a new code for each new machine. But whoever repeats the command with each code that it prints would confirm the stranger too. So a code stays good, and a later machine is left out with a warning.
 
-**Cost.** An empty host that comes after the list needs a join token. So does one that reaches the orchestrator from another address than its own, as it already did with a sound store.
+**Cost.** An empty host that comes after the list needs a join token. At first this fix also [shut out hosts with a second address](confirmed-hosts-with-a-second-address-are-refused.md).
 
 **Tests.** `lost_store_lets_the_shared_token_add_a_host` and `the_shared_token_makes_a_host_only_of_a_machine_that_was_on_the_confirmed_list`.

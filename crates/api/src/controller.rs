@@ -74,6 +74,15 @@ pub struct Salvage {
     pub audit: Vec<crate::AuditRow>,
 }
 
+/// The end of one series of the audit, with salvaged rows among its own.
+#[derive(Clone, Debug)]
+pub struct SeriesTail {
+    /// The numbers of the series' last rows, which are all in `rows` again.
+    pub replaces: std::ops::Range<u64>,
+    /// Oldest first, each with the store's version that gives it its place in the audit.
+    pub rows: Vec<(u64, crate::AuditRow)>,
+}
+
 /// What `ebb up --from-copy` says of an installation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Copied {

@@ -123,16 +123,16 @@ pub enum Request {
     Convert(crate::Conversion),
     /// From the orchestrator itself, every few seconds, by cluster.
     Review(std::collections::BTreeMap<String, crate::Measured>),
-    /// From the orchestrator itself, in place of a join that rests on the shared token, under a name that the store lacks.
+    /// From the orchestrator itself, before a join that rests on the shared token and comes from this address, which
+    /// the store doesn't know as that host's. Succeeds only if the join may follow.
     #[serde(skip)]
-    ShowStranger(Join),
+    ShowStranger(Join, std::net::IpAddr),
     /// From the orchestrator itself, for what only a controller's set-aside log has.
     #[serde(skip)]
     KeepSalvage {
         /// All that has ever been salvaged of each, oldest first.
         ledgers: Vec<(ClusterId, Vec<crate::Record>)>,
-        /// Each with the store's version that gives it its place in the audit.
-        audit: Vec<(u64, crate::AuditRow)>,
+        audit: Vec<crate::SeriesTail>,
     },
 }
 

@@ -96,7 +96,7 @@ impl Request {
             | Request::NoteShown { .. }
             | Request::NoteUsersSaved { .. }
             | Request::Audit { .. }
-            | Request::ShowStranger(_)
+            | Request::ShowStranger(..)
             | Request::KeepSalvage { .. }
             | Request::BeginCopy(_)
             | Request::Convert(_)

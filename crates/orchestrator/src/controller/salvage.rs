@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{sync::Arc, time::Duration};
 
-use ebb_api::{AuditRow, ControllerRow, Error, Record, Request, Result, Salvage, version_numbers};
+use ebb_api::{
+    AuditRow, ControllerRow, Error, Record, Request, Result, Salvage, SeriesTail, version_numbers,
+};
 use ebb_consensus::io::Disk;
 use ebb_protocol::ClusterId;
 use tokio::time::{Instant, sleep};
@@ -111,25 +113,34 @@ fn what_is_lacking(feed: &Feed, Salvage { records, audit }: Salvage) -> Result<O
 }
 
 /// The latest that each series has room for, so that none pushes out a row which is there.
-fn lacking_rows(feed: &Feed, mut rows: Vec<AuditRow>) -> Vec<(u64, AuditRow)> {
-    let (mut times, mut known, mut versions) =
+fn lacking_rows(feed: &Feed, mut rows: Vec<AuditRow>) -> Vec<SeriesTail> {
+    let (mut present, mut known, mut versions) =
         (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new(), BTreeMap::new());
     let identity = |it: &AuditRow| (it.at, series(it), it.cluster.clone(), it.detail.clone());
     for entry in feed.read().audit.values() {
-        times.entry(series(&entry.row)).or_default().push(entry.row.at);
+        present.entry(series(&entry.row)).or_default().push(entry.clone());
         known.insert(identity(&entry.row));
         versions.insert(entry.row.at, entry.version);
     }
-    rows.sort_by_key(|it| std::cmp::Reverse(it.at));
-    rows.retain(|row| {
-        let times = times.entry(series(row)).or_default();
-        let has_room = (times.len() as u64) < ROWS_PER_SERIES;
-        let is_lacking = has_room && known.insert(identity(row));
-        times.extend(is_lacking.then_some(row.at));
-        is_lacking
-    });
     let place = |row: &AuditRow| versions.range(..=row.at).next_back().map_or(0, |(_, version)| *version);
-    rows.into_iter().rev().map(|row| (place(&row), row)).collect()
+    let mut lacking = BTreeMap::<_, Vec<_>>::new();
+    rows.sort_by_key(|it| std::cmp::Reverse(it.at));
+    for row in rows.into_iter().filter(|row| known.insert(identity(row))) {
+        lacking.entry(series(&row)).or_default().push((place(&row), row));
+    }
+    let tail = |(series, mut rows): (String, Vec<(u64, AuditRow)>)| {
+        let mut own = present.remove(&series).unwrap_or_default();
+        own.sort_by_key(|it| it.number);
+        let count = own.last().map_or(0, |it| it.number + 1);
+        rows.truncate(ROWS_PER_SERIES.saturating_sub(count) as usize);
+        let oldest = rows.last()?.1.at;
+        let later = Vec::from_iter(own.into_iter().skip_while(|it| it.row.at <= oldest));
+        let first = later.first().map_or(count, |it| it.number);
+        rows.extend(later.into_iter().map(|it| (it.version, it.row)));
+        rows.sort_by_key(|(version, row)| (*version, row.at));
+        Some(SeriesTail { replaces: first..count, rows })
+    };
+    lacking.into_iter().filter_map(tail).collect()
 }
 
 #[cfg(test)]
@@ -180,6 +191,10 @@ mod tests {
             };
             let index = self.open().0.objects().ledger(ClusterId::default()).len();
             self.save(&[Entry::Change(Change::Record(ClusterId::default(), index, record).into())]);
+            self.audit(second);
+        }
+
+        fn audit(&mut self, second: i64) {
             let need = Need::new(Right::Operate, "scale").on("db");
             self.send(Request::Audit { who: "ana".into(), need, outcome: AuditOutcome::Ok }, second);
         }
@@ -189,6 +204,28 @@ mod tests {
             add_history(&other.0, &mut salvage).unwrap();
             what_is_lacking(&self.open().1, salvage).unwrap()
         }
+    }
+
+    #[test]
+    fn a_series_with_salvaged_rows_loses_its_oldest_first() {
+        let mut kept = Store::default();
+        kept.audit(1);
+        let mut late = kept.clone();
+        late.audit(2);
+        kept.audit(3);
+        let stale = kept.lacking(&late).unwrap();
+        kept.audit(4);
+        assert!(kept.open().0.handle(stale, &Observations::new(), at(4)).is_err());
+        kept.send(kept.lacking(&late).unwrap(), 4);
+
+        let (mut core, last) = (kept.open().0, ROWS_PER_SERIES as i64 + 2);
+        for second in 5..=last {
+            let need = Need::new(Right::Operate, "scale").on("db");
+            let request = Request::Audit { who: "ana".into(), need, outcome: AuditOutcome::Ok };
+            kept.save(&core.handle(request, &Observations::new(), at(second)).unwrap().1);
+        }
+        assert!(kept.open().1.audit_rows(None).iter().map(|it| it.at.as_second()).eq(3..=last));
+        assert!(kept.lacking(&late).is_none());
     }
 
     #[test]

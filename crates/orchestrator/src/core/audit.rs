@@ -3,7 +3,7 @@
 //! Rows never expire, but each *series* of like rows keeps only its latest. So a token that repeats a call for ever can
 //! neither fill the store nor push out the record of anything else.
 
-use ebb_api::{AuditOutcome, AuditRow, Extent, Need, Objects, Selection};
+use ebb_api::{AuditOutcome, AuditRow, Error, Extent, Need, Objects, Result, Selection, SeriesTail};
 use serde::{Deserialize, Serialize};
 
 use super::{Entry, Transaction, select};
@@ -20,7 +20,7 @@ pub struct AuditEntry {
     /// The store's.
     pub version: u64,
     /// How many rows its series had before.
-    number: u64,
+    pub number: u64,
 }
 
 impl AuditEntry {
@@ -59,14 +59,18 @@ impl super::Core {
 }
 
 impl Transaction<'_> {
-    /// Each keeps the version that it is given.
-    pub(super) fn add_earlier_rows(&mut self, rows: Vec<(u64, AuditRow)>) {
-        let mut counts = self.core.audit_counts.clone();
-        for (version, row) in rows {
-            let count = counts.entry(series(&row)).or_default();
-            self.save(Entry::Audit(AuditEntry { row, version, number: *count }));
-            *count += 1;
+    /// A full series loses its rows in the order of their numbers, so those that follow a salvaged one get new numbers.
+    pub(super) fn add_earlier_rows(&mut self, tails: Vec<SeriesTail>) -> Result<()> {
+        let count = |row| self.core.audit_counts.get(&series(row)).copied().unwrap_or(0);
+        if tails.iter().any(|it| it.rows.first().is_some_and(|(_, row)| count(row) != it.replaces.end)) {
+            return Err(Error::conflict("the audit has grown meanwhile"));
         }
+        for SeriesTail { replaces, rows } in tails {
+            for (number, (version, row)) in (replaces.start..).zip(rows) {
+                self.save(Entry::Audit(AuditEntry { row, version, number }));
+            }
+        }
+        Ok(())
     }
 
     /// One row for each cluster that the call concerns, or else one for the call.

@@ -372,13 +372,13 @@ impl Transaction<'_> {
                 None
             }
             Request::KeepSalvage { ledgers, audit } => {
+                self.add_earlier_rows(audit)?;
                 ledgers
                     .iter()
                     .for_each(|(id, records)| self.save(Entry::Page(Page::of_salvage(*id, records))));
-                self.add_earlier_rows(audit);
                 None
             }
-            Request::ShowStranger(join) => return Err(self.turn_stranger_away(&join)),
+            Request::ShowStranger(join, source) => self.judge_stranger(&join, source).map(|()| None)?,
             Request::Convert(asked) => Some(Reply::Outcome(self.convert(&asked)?)),
             Request::CheckRecords => self.settle_clocks().map(|()| None)?,
             Request::BeginCopy(copied) => {

@@ -3,11 +3,13 @@
 use std::{net::IpAddr, sync::Arc};
 
 use axum::{Extension, Json, extract::rejection::JsonRejection, response::Response, routing::post};
-use ebb_api::{Caller, CallerRole, Error, IDENTITY_PATH, IdentityCall, Need, Result, validate_name};
+use ebb_api::{
+    Caller, CallerRole, Error, ErrorKind, IDENTITY_PATH, IdentityCall, Need, Result, validate_name,
+};
 use ebb_identity::{Leader, is_from};
 
 use super::app::App;
-use super::certified::{Applicant, Expired, Shown};
+use super::certified::{Applicant, BySharedToken, Expired, Shown};
 use super::gate::{Routes, by_body};
 use super::replies::{failure, json, unreadable};
 
@@ -20,6 +22,7 @@ async fn call(
     Extension(shown): Extension<Arc<Shown>>,
     expired: Option<Extension<Expired>>,
     applicant: Option<Extension<Applicant>>,
+    shared: Option<Extension<BySharedToken>>,
     body: Result<Json<IdentityCall>, JsonRejection>,
 ) -> Response {
     let response = async {
@@ -27,6 +30,10 @@ async fn call(
         // Nobody asked for the hosts that `ebb up` starts one by one.
         let is_local = app.caller == Caller::Controller && matches!(call, IdentityCall::Enrol { .. });
         let need = Need { is_audited: call.need().is_audited && !is_local, ..call.need() };
+        // An agent whose join was turned away tries the token that it has now only if its renewal is, too.
+        if shared.is_some() && matches!(call, IdentityCall::Renew { .. }) {
+            return Err(Error::new(ErrorKind::Unauthorized, crate::core::ADDS_NO_HOST));
+        }
         applicant.map_or(Ok(()), |it| it.check(&need))?;
         let is_change = matches!(call, IdentityCall::Rotate { .. });
         let work = answer(&app, call, shown.source, expired.is_some());

@@ -62,10 +62,9 @@ async fn request(
                     applicant.check(&need)?;
                 }
                 let work = async {
-                    let request = match (request, shared) {
-                        (Request::Join(join), Some(Extension(it))) => join_by_shared_token(&app, join, it)?,
-                        (request, _) => request,
-                    };
+                    if let (Request::Join(join), Some(Extension(it))) = (&request, shared) {
+                        check_shared_token(&app, join, it).await?;
+                    }
                     app.service.request(request).await
                 };
                 let reply = app.access().perform(need, work).await;
@@ -80,12 +79,12 @@ async fn request(
 }
 
 /// In a conversion that token buys a certificate for any name that the store lacks, so the join is judged too.
-fn join_by_shared_token(app: &App, join: Join, BySharedToken(source): BySharedToken) -> Result<Request> {
-    match app.service.feed.read().objects.hosts.get(&join.host) {
-        Some(known) if ebb_identity::is_from(source, known.ip) => Ok(Request::Join(join)),
-        Some(_) => Err(Error::refused(crate::core::ADDS_NO_HOST)),
-        None => Ok(Request::ShowStranger(join)),
+async fn check_shared_token(app: &App, join: &Join, BySharedToken(source): BySharedToken) -> Result<()> {
+    let known = app.service.feed.read().objects.hosts.get(&join.host).map(|it| it.ip);
+    if !known.is_some_and(|it| ebb_identity::is_from(source, it)) {
+        app.service.request(Request::ShowStranger(join.clone(), source)).await?;
     }
+    Ok(())
 }
 
 async fn query(

@@ -185,12 +185,12 @@ fn a_host_of_release_0_4_0_never_joins() {
 #[test]
 fn the_shared_token_makes_a_host_only_of_a_machine_that_was_on_the_confirmed_list() {
     let (_, disks) = paused_after_a_backup();
-    let (mut story, stranger) =
-        (start(Disk::new(), true), |name| Request::ShowStranger(Join::new(name, "f")));
+    let from = |name, source: &str| Request::ShowStranger(Join::new(name, "f"), source.parse().unwrap());
+    let (mut story, stranger) = (start(Disk::new(), true), |name| from(name, "10.0.0.1"));
     assert_fails(story.send(stranger("f-1")), ErrorKind::Conflict, "ebb up --convert");
     show(&mut story, &ZONES, &disks);
     let list = story.send(Request::Convert(Conversion::default())).unwrap_err().message;
-    assert!(list.contains("host f-1 at 127.0.0.1 has only the token"), "{list}");
+    assert!(list.contains("host f-1 at 127.0.0.1, which calls from 10.0.0.1, has only the token"), "{list}");
     let code = list.split('`').find_map(|it| it.strip_prefix("--confirm ")).unwrap();
 
     assert_fails(story.send(stranger("f-2")), ErrorKind::Conflict, "ebb up --convert");
@@ -199,5 +199,7 @@ fn the_shared_token_makes_a_host_only_of_a_machine_that_was_on_the_confirmed_lis
     let Reply::Outcome(outcome) = story.send(confirm).unwrap() else { panic!() };
     assert!(outcome.warnings.iter().any(|it| it.contains("didn't name f-2")));
     assert_eq!(["f-1", "f-2"].map(|it| story.objects().hosts.contains_key(it)), [true, false]);
-    assert_fails(story.send(stranger("f-2")), ErrorKind::Refused, "adds no host");
+    assert_fails(story.send(stranger("f-2")), ErrorKind::Unauthorized, "adds no host");
+    assert_fails(story.send(from("f-1", "10.0.0.2")), ErrorKind::Unauthorized, "adds no host");
+    story.send(stranger("f-1")).unwrap();
 }

@@ -115,7 +115,7 @@ impl Transaction<'_> {
         let code_of = |hosts: &_| differences.code(hosts, &self.core.settings.root_key);
         let is_confirmed = |hosts: &_| code_of(hosts).is_none_or(|code| asked.confirmed.contains(&code));
         let Some(confirmed) = self.core.strangers.confirmed(&strangers, is_confirmed) else {
-            let code = code_of(&strangers::places(&strangers)).unwrap_or_default();
+            let code = code_of(&self.core.strangers.places(&strangers)).unwrap_or_default();
             let lines = [differences.lines, self.core.strangers.list(&strangers)].concat();
             return Err(Error::refused(format!(
                 "hosts hold requests that the store lacks, so it was lost or is old. They are unsigned, so a host \
