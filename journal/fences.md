@@ -105,6 +105,7 @@ In each of these the successor gets the bytes of a client that meant that order,
 - A split pipeline's end that comes over a minute after a third thread has used its start's ticket. It looks like any idle connection's next pipeline, so the ticket would have to be kept for good.
 
 The first two rest on a choice as well. An isolated gateway could refuse its clients for good, and a sealed one could leave idle connections open. Either ends in a broken connection once the machine stops, which is the first case again.
+Refusing at an isolated gateway, and longer limits for the last two, were [built and measured](stricter-refusals.md).
 
 ## Three that took further attempts
 

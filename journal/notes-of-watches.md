@@ -97,6 +97,8 @@ Each of these has the bytes and times of an ordinary use, which refusing would s
 | The client returns from another address, a minute after the first refusal | Any other machine's first transaction | One client's fault would cost every machine errors for a day |
 | All three holders die with the author, and the client returns a minute later | Any first transaction beside long-dead hosts | It would be refused for good |
 
+Refusing in the fourth and fifth rows was [built and measured](stricter-refusals.md).
+
 Two more need several faults within seconds. One holder misses a note, and is the only one to outlive the others before the note is repeated 10 s later. Or a pipeline has sent `EXEC` before its `WATCH` could fail, and is cut between the two replies as its gateway dies.
 
 ### A second look

@@ -12,6 +12,6 @@ Keeping the connection open would do for a local gateway, but at a host's, earli
 **Cost.** For a connection's first 15 s, each write of ioredis, node-redis and redis-rs takes a lock.
 
 **What is left.** A connection with a watch is still closed outright. Our first version missed that its client's close in answer would pass for an orderly end of the watch.
-A resend that goes to another gateway, which would need a letter. `SIGTERM` still closes outright, since no resend can come back to that process. So do a revoked password and a new demand for TLS, whose sessions may parse nothing more.
+A resend that goes to another gateway still reorders (`crossing_call_is_resent_at_another_gateway`), and [a letter would stop it](../stricter-refusals.md). `SIGTERM` still closes outright, since no resend can come back to that process. So do a revoked password and a new demand for TLS, whose sessions may parse nothing more.
 
 **Tests.** `a_call_that_crosses_a_close_does_not_run_behind_later_ones`, `regressions/wrong/thawed_gateway_reorders_ioredis_writes.py` and `kill_reorders_ioredis_writes.py` beside it.

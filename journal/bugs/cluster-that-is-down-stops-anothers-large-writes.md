@@ -24,3 +24,5 @@ A loop with a suspended turn looks through its waiting clients while the last tu
 `large_transactions_pass_the_gateways_bound` grew by 457 MiB, against 463 before.
 
 **Tests.** `cluster_that_is_down_stops_anothers_large_writes` and `a_cluster_that_is_down_keeps_no_suspended_turn_from_another`.
+`two_down_clusters_stop_anothers_large_writes` is expected to fail: the third cluster's writes waited 30 s, against 1.4 s with one down. Large transactions alone didn't show it, so it adds 8,000 small writes.
+A first form left those half sent. The third cluster then waited 41 s even with only one down, which wasn't traced.

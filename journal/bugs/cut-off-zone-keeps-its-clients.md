@@ -11,6 +11,7 @@
 A refused connection shows that the path works and the process is dead. So the survivors of a crash of most zones keep their clients, and their requests wait as before.
 
 **Cost.** Machines that lose power are silent too. If most zones do, the clients of the rest get errors while they look for another gateway, where their requests used to wait. No write could have succeeded. A partition whose firewall resets connections still passes for a crash, unless a host is alone.
+In `zone_behind_a_resetting_firewall_keeps_its_clients`, which is expected to fail, none of three libraries wrote again within 70 s.
 
 **Tests.** In `cut_off_zone_keeps_its_clients`, node-redis, redis-py and ioredis wrote again after 15, 19 and 27 s, and as soon with two zones cut off together. `cut_off_endpoint_keeps_new_clients` and
 `clients_are_sent_away_only_from_a_minority_of_zones_and_to_gateways_that_may_be_alive`.

@@ -13,4 +13,4 @@
 
 A new gateway that is merely slow still goes to every zone, for a like reason: each zone moves within seconds, which is too short to compare latencies.
 
-**Test.** `release_whose_members_hang_stops_a_cluster`, which is expected to fail. The slow gateway has none.
+**Test.** `release_whose_members_hang_stops_a_cluster`, which is expected to fail. So is `slow_new_gateway_goes_to_every_zone`: the upgrade ends well, and writes then take over 250 ms in each zone.

@@ -31,9 +31,9 @@ The survivors would need the dead gateway's digests.
 | In each write's receipt, with its caller | It covers all of those. The gateway must then keep receipts until its client has the replies to a whole pipeline, and a shard must judge which gateways are gone. It changes the stored and wire formats of every write |
 | Nowhere: refuse each connection's first pipeline after a death | It fails every client at every death, and nothing marks where a stream's resends end |
 
-Only the second was built, since the fourth needs a new format.
+The second and third were built. The fourth needs a new format.
 
-**The attempt.** [The patch](../attempts/notes-of-writes.patch) has a gateway send each burst's digests to its client's standby, and a beat every 100 ms. A write that equals one in the notes of a process that has been silent for 500 ms
+**The first attempt: notes at the standby.** [The patch](../attempts/notes-of-writes.patch) has a gateway send each burst's digests to its client's standby, and a beat every 100 ms. A write that equals one in the notes of a process that has been silent for 500 ms
 gets `UNCERTAIN`, once its first try has expired. The standby also judges for a gateway that has restarted. If it doesn't answer in 800 ms, writes go without notes for 5 s.
 With `EBB_WRITE_NOTES=wait` a write starts once its note is held. With `beside` the note is sent as it starts, and nothing is awaited.
 
@@ -57,7 +57,39 @@ So the idea works for a lone death, but only with the wait. We expected `beside`
 
 **Why it wasn't kept.** The wait about halves the rate of pipelines, and costs single writes more, though a millisecond of it is only polling. It misses deaths in quick succession, probably since the standby had died first. And plain retirements got errors:
 by the code, a gateway that is switched off leaves notes of writes that were answered, and nothing withdraws those. The patch also sends its message to any release, and leaves out local gateways and the endpoint.
-Digests in receipts need no added hop and no standby, so they remain the thing to try in the next format.
+
+**The second attempt: notes in the primary.** A primary sees every write anyway, so [this patch](../attempts/notes-in-the-primary.patch) adds no hop. It keeps each write's digest until that gateway has spoken 0.5 s after the answer, and gateways
+send a beat every 250 ms on links that have had writes. If a link closes, or is silent for 1.5 s, each of its notes costs one equal write of another gateway `UNCERTAIN`. `EBB_PRIMARY_NOTES=1` turns it on.
+The primary doesn't know the caller, so a neighbour's equal write can use a note up. The resend then runs, but a counter still rises by no more than its calls.
+
+The same script ran with three faults a run, on five hosts at a load of 110 to 180. Each figure is one run.
+
+| | No notes | Notes in the primary |
+|---|---|---|
+| Gateway killed: doubled writes | 26, 25 | 0, 0 |
+| Its errors | 0, 0 | 348, 342 |
+| Whole host lost: doubled writes | 7, 6 | 2, 2 |
+| Its errors | 0, 0 | 71, 73 |
+| Gateway frozen for 8 s: doubled writes | 4 | 0 |
+| Its errors | 3,867 | 4,049 |
+| Maintenance: errors | 0 | 0 |
+| `dead_gateway_doubles_a_plain_write`: doubled | 8 | 0 |
+| `maintenance_doubles_writes` and `retired_hosts_double_writes`: errors | Not rerun | 0 |
+| Members' processor time for a pipelined `SET`, in µs | 22.4, 23.0, 23.3 | 24.6, 22.2, 23.2 |
+| The same for 256 KiB, in ms | 4.3, 4.4, 4.2 | 4.6, 3.9, 4.0 |
+| The same for a lone `SET`, in µs | 644, 1,016, 658 | 908, 626, 402 |
+
+So its cost to a write is below this machine's noise. Most errors are needless: a client that repeats one write loses as many calls as it made in the last half second, and half of those were plain `SET`s.
+In `measures/equal_writes_at_every_gateway.py`, four clients raised one key while a fifth's gateway had faults. They got no error with no fault, a stall of that gateway for 1 s, or one of the primary for 2 s. They got 59 when it stalled for 3 s, and 53 when it was killed.
+
+**It should be finished,** but it came too late for this release, and no simulator or unit test has run it. What it lacks:
+
+- Notes die with their primary. That probably explains the doublings after a host's loss, which weren't traced. They also stay behind when a primary moves.
+- A pool resends a whole pipeline, whose head may have been answered over 0.5 s earlier. The beat should name the oldest write that a client may still resend, which would also end most of the needless errors.
+- A gateway of 0.6.0 sends no beats, so it would pass for lost whenever it is idle. Both ends of a link must agree on notes first. No upgrade was run.
+- Nothing bounds the notes' memory, and they live outside the member's core.
+
+Digests in receipts would close the first gap too, so they remain the thing to try in the next format.
 
 Until then it takes the client's help: the settings in `docs/clients.md`, or a write that is safe to resend.
 

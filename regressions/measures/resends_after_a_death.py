@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Counts the plain writes that run twice, and those that get an error, when a gateway is lost. Times writes if FAULT is unset.
 
-FAULT is kill, freeze or maintenance. Default redis-py and ioredis clients each raise a new key, raise a key of their own
-again and again, and set one to the same value. The figures are in journal/bugs/resend-after-a-gateway-dies.md.
+FAULT is kill, freeze, down (the whole host) or maintenance. Default redis-py and ioredis clients each raise a new key, raise
+a key of their own again and again, and set one to the same value.
+The figures are in journal/bugs/resend-after-a-gateway-dies.md.
 """
 
 import itertools
@@ -65,8 +66,11 @@ with Lab() as lab:
             if FAULT == "maintenance":
                 lab.ebb("maintenance", host, "--for", "8s")
             else:
-                lab.ebb("chaos", FAULT, f"{host}/gateway")
+                lab.ebb("chaos", FAULT, host if FAULT == "down" else f"{host}/gateway")
             time.sleep(8)
+            if FAULT == "down":
+                lab.ebb("chaos", "revive", host)
+                lab.ebb("wait", "db", "--timeout", "30s", check=False)
             lab.ebb("chaos", "heal")
             lab.ebb("chaos", "slow", *lab.members(), "--disk", "50ms")
         time.sleep(5)
