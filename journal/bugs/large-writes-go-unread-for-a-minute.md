@@ -36,10 +36,10 @@ These are the first runs of debug builds, at a load average of 110 to 380 on 32 
 
 | Seed | What failed | Later runs |
 |---|---|---|
-| 8107 | A read waited 0.60 s beside its replicas' waits for a processor, and 17 shards failed over in a shrink. The cause is unknown | One, which held |
+| 8107 | A read waited 0.60 s beside its replicas' waits for a processor, and 17 shards [failed over](one-writer-fails-shards-over.md). The cause is unknown | One, which held |
 | 8110 | Such a wait of 0.89 s | One, which held |
 | 8115 | Such a wait of 0.56 s | None |
-| 8117 | With full disks, 128 clients and a shrink, a disk reached 0 MiB free. Deletions worked 1.0 s after the load. The cause is unknown | Two, with 15 and 41 MiB left |
+| 8117 | With full disks and 128 clients, a disk [reached 0 MiB free](followers-pass-their-floor.md). Deletions worked 1.0 s after the load | Two, with 15 and 41 MiB left |
 | 8122 | Such a wait of 0.53 s | None |
 
 No member passed 246 MiB, and no gateway grew by over 363. The check doesn't leave out the gateway's or the client's own wait for a processor, which may explain the long waits.

@@ -1,4 +1,5 @@
 #!/usr/bin/env python3
+# Expected to fail: in about one run of five, one disk stays at 0 bytes free (journal/bugs/disk-that-0-6-0-filled-stays-full.md).
 """A member with no free byte frees itself, and "reads and deletions go on" (docs/capacity.md, Refused writes).
 
 0.6.0 runs one of two loads, which LOAD names, until a disk has no free byte and deletions fail. It is stopped, and this build

@@ -218,7 +218,8 @@ impl DiskStore {
         let is_small = bytes <= SMALL_WRITE_BYTES as u64;
         let is_resting = !floor.is_freeing
             && (is_small || floor.unwritten + floor.unflushed + logged <= 2 * self.resting_bytes());
-        let fits_beside = |kept| free >= floor.unwritten + logged + others.log + running + bytes + kept;
+        let taken = floor.unwritten + logged + others.log + running + self.summaries.flushing;
+        let fits_beside = |kept| free >= taken + bytes + kept;
         if !is_small && !fits_beside(self.reserve(3)) && !floor.has_warned.replace(true) {
             tracing::error!("the disk is full, and writes wait until space is freed");
         }

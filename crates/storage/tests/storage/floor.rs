@@ -242,3 +242,18 @@ fn a_flush_on_a_short_disk_waits_for_the_room_that_another_members_job_has_claim
     neighbor.exchange(Claim { unflushed: RESERVE, ..Claim::default() });
     running.eventually(|| !home.files("table").is_empty());
 }
+
+#[test]
+fn an_overdue_follower_leaves_a_running_flush_its_room() {
+    let (home, shard) = (Home::in_memory(), shard_of(0));
+    let mut running = home.open(Limits { segment_bytes: 64 << 20, window_bytes: 80 << 20, ..LIMITS });
+    running.store.set_disk_size(1 << 30);
+    (0..16).for_each(|key| _ = write(&mut running, key * SHARDS));
+    running.sync();
+    running.store.set_disk_size(used(&home) + 28 * VALUE_BYTES as u64);
+    running.store.set_log_room(0);
+    // The store measured its disk just before the flush began, and hears no more of either.
+    running.until(|store| store.is_flushing(shard));
+    assert!(running.store.has_room(shard, VALUE_BYTES, Taker::OverdueFollower));
+    assert!(!running.store.has_room(shard, 16 * VALUE_BYTES, Taker::OverdueFollower));
+}
