@@ -3,7 +3,7 @@
 Release 0.6.0 had a list of known ways to lose data, get a wrong answer or keep a right. The manual excused some, and others were only in this journal. A model's review then called several of the excuses a choice, overstated or not shown.
 This entry says where each stands in 0.6.1. It leaves out the limits that are [by design](../docs/security.md).
 
-Most of what was only in the journal was real. Seven cases that nobody had run as scripts showed on real processes when they were tried for this entry, and are open.
+Most of what was only in the journal was real. Seven cases that nobody had run as scripts showed on real processes when they were first tried for this entry.
 
 | Verdict | Meaning |
 |---|---|
@@ -13,7 +13,7 @@ Most of what was only in the journal was real. Seven cases that nobody had run a
 | Attempted | A fix was built or tried, and failed or closed only a part |
 | To attempt | Nothing was built. Options that were only weighed on paper count as this |
 
-*Ran* means that the script was run for this entry, on `8a41cc67`. A fixed or closed case ran once, and wasn't run on 0.6.0 again. Each new script failed there and on a later development build, and passed with its control.
+*Ran* means that the script was run for this entry, on `8a41cc67` or a later development build. A fixed or closed case ran once, and wasn't run on 0.6.0 again.
 The machine's load was about 200. *Read* means that the verdict comes from the linked page or another model's test, and that its argument wasn't checked again.
 
 ## Lost data
@@ -55,26 +55,27 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 
 | Case | Verdict | Basis |
 |---|---|---|
-| A write without `ONCE` runs twice when its gateway dies or freezes | To attempt. [Receipts with their callers](bugs/resend-after-a-gateway-dies.md) would allow `UNCERTAIN` | Read |
+| A write without `ONCE` runs twice when its gateway dies or freezes | [Attempted](bugs/resend-after-a-gateway-dies.md), twice. Notes in the primary stop it after a kill or a freeze, and in part after a host's loss | Ran `dead_gateway_doubles_a_plain_write`, which fails |
 | It runs twice at a living gateway, after a short head | [Fixed](bugs/short-head-is-forgotten.md) | Ran `short_head_is_forgotten_and_runs_twice` |
 | The same if a proxy cuts both the head and its resend into many parts | [Attempted](where-a-pipeline-ends.md#how-much-to-remember) | Ran `head_that_is_cut_twice_runs_twice`, which fails |
 | It runs twice for [other libraries, or a client that stands still](missed-replies.md#what-is-left), or [a renamed asyncio client with RESP2](bugs/own-library-name-doubles-a-pipeline.md) | To attempt | Read |
 | The rest of a refused pipeline runs while its replies are unread | [Fixed](bugs/pipeline-resumes-before-its-refusals-are-read.md) | Ran `pipeline_resumes_before_its_refusals_are_read` |
 | The same if the refusals fit in the client's socket | [Attempted](where-a-pipeline-ends.md#refusals-that-fit-in-the-clients-socket) | Ran `short_refused_pipeline_resumes`, which fails |
 | Unawaited writes change their order when a gateway dies or restarts | [Unfixable](fences.md#what-no-gateway-can-tell) | Read |
-| They do when a gateway closes their connection after a freeze | [Fixed](bugs/close-after-a-freeze-reorders-a-stream.md) if they are resent there. To attempt at another gateway | Ran `thawed_gateway_reorders_ioredis_writes` |
-| They do when a gateway is isolated, or a frozen client wakes to a closed connection | To attempt. [Refusing would only put it off](fences.md#what-no-gateway-can-tell) | Read |
-| In a hand-over, equal writes swap replies after the fence, or a pipeline's end runs first after a minute | To attempt. [Both limits are chosen](fences.md#what-no-gateway-can-tell), and neither case has a failing script | Read |
+| They do when a gateway closes their connection after a freeze | [Fixed](bugs/close-after-a-freeze-reorders-a-stream.md) if they are resent there. [Attempted](stricter-refusals.md) at another gateway, where a letter closes it | Ran `thawed_gateway_reorders_ioredis_writes`, and `crossing_call_is_resent_at_another_gateway`, which fails |
+| They do when a gateway is isolated | [Attempted](stricter-refusals.md). Refusing keeps ioredis at that gateway | Ran `isolated_gateway_reorders_a_write`, which fails |
+| They do when a frozen client wakes to a closed connection | To attempt. [Refusing would only put it off](fences.md#what-no-gateway-can-tell) | Read |
+| In a hand-over, equal writes swap replies after the fence, or a pipeline's end runs first after a minute | [Attempted](stricter-refusals.md). Longer limits only move it | Ran `resend_outlasts_its_fence` and `late_end_of_a_split_pipeline_runs_first`, which fail |
 | Untested libraries' unawaited calls have no promised order in a hand-over | [Attempted](a-port-for-pilots.md#pilots-at-the-main-port) | Ran `unrecognized_ioredis_follows_late`, which passes. No other library was tried |
 | A hand-over reorders scripts on keys that `KEYS` doesn't name | [Fixed](bugs/hand-over-reorders-unnamed-keys-of-scripts.md) | Ran. It showed with redis-py and no fault |
 | A client that loads a map on a timer overtakes its pilot | [Fixed](a-port-for-pilots.md) for ioredis before 0.6.1 | Ran `redirected_write_is_overtaken` and `equal_calls_swap_replies` |
 | A plain write that the network holds up runs after a later one | [Unfixable](bugs/frozen-gateway-runs-an-overtaken-write.md) | Read |
-| So does a nameless client's, in a freeze of under 5 s | [To attempt](bugs/brief-freeze-overtakes-a-nameless-write.md) | Ran. It shows |
-| A first `EXEC` lands after its resend got `UNCERTAIN` | [Fixed in part](bugs/partition-lets-a-refused-exec-land-later.md) | Ran. It showed if the first connection stays open |
+| So does a nameless client's, in a freeze of under 5 s | [Attempted](bugs/brief-freeze-overtakes-a-nameless-write.md). Three fixes pass the script, and each refuses plain nameless clients | Ran. It shows |
+| A first `EXEC` lands after its resend got `UNCERTAIN` | [Attempted](bugs/partition-lets-a-refused-exec-land-later.md), and undone, since the fix caused four bugs | Ran. It shows if the first connection stays open |
 | `GETDEL` whose reply is lost has deleted a value that nobody gets | Unfixable without `ONCE`, since [the resend looks like a new call](bugs/resend-after-a-gateway-dies.md) | Read |
 | `EXEC` runs unwatched behind a proxy that keeps the old connection | [Unfixable](notes-of-watches.md#what-is-left) | Read |
 | It does after an orderly close, for a nameless client, after 30 s, or if it only reads | [Attempted](notes-of-watches.md#a-second-look). The stricter rule refused 50 of 50 plain transactions | Read |
-| It does after a neighbour's equal refusals, or a minute later from another address | To attempt. [Refusing was weighed](notes-of-watches.md#what-is-left), at a day of errors | Read |
+| It does after a neighbour's equal refusals, or a minute later from another address | [Attempted](stricter-refusals.md). Each rule closes its case, and shuts plain clients out | Ran `neighbours_equal_retry_spares_a_lost_watch` and `late_watcher_at_a_new_address_runs_exec`, which fail |
 | It does if one holder misses the note, and alone outlives the others | [Attempted](notes-of-watches.md#a-third-look) | Ran `lone_holder_that_missed_a_note_runs_exec`, which fails |
 | It does if a pipeline is cut between the replies to `WATCH` and `EXEC` | [Fixed](bugs/unnoted-watch-in-a-pipeline-runs-exec.md) | Ran. It showed |
 | valkey-glide, and a node-redis that stands still, repeat a scan's keys in a hand-over | [Attempted](what-a-move-leaves-behind.md#scans) | Read |
@@ -86,7 +87,7 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 | One `PTTL` was 11 ms low after a crash | Untraced | Ran four crashes, which didn't show it. That is too few to close it |
 | Some hand-overs reorder writes until an upgrade from 0.5.0 is finalized | [Unfixable](../docs/upgrades.md#what-waits-for-the-finalize) in the old format | Read |
 | An ioredis with `scaleReads` that 0.5.0 has moved lets a read pass a write | [Attempted](bugs/hand-over-reorders-ioredis-replica-reads.md) | Read |
-| Asyncio redis-py before 8.1 can run a write twice in a hand-over | To attempt | Read, in [the manual](../docs/client-details.md#what-clients-see-in-a-hand-over) |
+| Asyncio redis-py before 8.1 can run a write twice in a hand-over | [Attempted](stricter-refusals.md#asyncio-redis-py-before-81). One rule refuses plain programs, and the case is too rare to judge the other | Ran. 2 of 1.4 million writes ran twice, and no script shows it steadily |
 | go-redis 5 sends pipelines out of order | Unfixable, since the library sends them so | Read, in [the manual](../docs/clients.md#connecting) |
 | `DBSIZE` counts receipts of the first release | [Fixed](bugs/dbsize-counts-old-receipts.md) before 0.6.1 | Ran `large_shard_counts_old_receipts` |
 | `DBSIZE` is too high for a replica that was rebuilt from labels | [Fixed](bugs/dbsize-counts-rebuilt-runs-twice.md) | Ran the store's test |
@@ -111,5 +112,5 @@ The machine's load was about 200. *Read* means that the verdict comes from the l
 
 ## What to try first
 
-1. The conversion's code. It has a small fix that needs no new message.
-2. The resend after a gateway's death. It is the likeliest wrong answer, and its fix needs a new format.
+1. [Notes of writes in the primary](bugs/resend-after-a-gateway-dies.md), for the likeliest wrong answer. The patch lacks a way to run beside 0.6.0, and tests.
+2. [Letters about calls that cross a close](stricter-refusals.md), which are built as a patch too.
