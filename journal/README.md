@@ -177,6 +177,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Hand-overs that overlap](overlapping-hand-overs.md)
 - [Moving clients by facts, not guesses](moving-clients-by-facts.md)
 - [Fences, for the moves that tickets can't prove](fences.md)
+- [Stricter refusals, for seven wrong answers that had only been weighed](stricter-refusals.md)
 - [A port for ioredis's pilots](a-port-for-pilots.md)
 - [What a move leaves behind: watches, pilots and patched maps](what-a-move-leaves-behind.md)
 - [Notes of watches](notes-of-watches.md)
