@@ -53,7 +53,7 @@ So once a reading takes over 30 minutes, as 225 GB at 125 MB/s does, its first p
 
 ## An attempt to drop the 5 s
 
-We built the rule with a floor of 1 s and [with none](attempts/renew-after-any-gap.patch), so that only twice the usual gap is allowed. A hold then ended on real processes, three times for each, with about 350 MB of data and at a load of about 200:
+We built the rule with a floor of 1 s and [with none](../experiments/attempts/renew-after-any-gap.patch), so that only twice the usual gap is allowed. A hold then ended on real processes, three times for each, with about 350 MB of data and at a load of about 200:
 
 | Floor | The model's wait of 3 s | Readings after the hold | The volume went after |
 |---|---|---|---|

@@ -61,7 +61,7 @@ frozen keepers, long enough for the operator to be moved. It now waits 3 s for s
 
 In `unsaved_request_turns_up_later`, a pause reaches one keeper of three, and exits 1. The store goes back, and `status` shows no pause. Then that keeper returns, and the cluster is paused.
 
-We built two ways to bury such a request, both in [one patch](attempts/bury-unsaved-requests.patch). Each passes that script, and the simulator's 303 seeds of lost stores.
+We built two ways to bury such a request, both in [one patch](../experiments/attempts/bury-unsaved-requests.patch). Each passes that script, and the simulator's 303 seeds of lost stores.
 
 | Way | Tests of the core that then fail |
 |---|---|

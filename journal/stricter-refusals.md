@@ -3,7 +3,7 @@
 ## The problem
 
 Several wrong answers stayed open because refusing them seemed too dear, but nobody had run the refusal. Most had no script either.
-[One patch](attempts/stricter-refusals.patch) has a rule for each, which `EBB_STRICTER` chooses by name. None is in the product.
+[One patch](../experiments/attempts/stricter-refusals.patch) has a rule for each, which `EBB_STRICTER` chooses by name. None is in the product.
 
 A model wrote a script for each case, and ran it on real processes without the rule and with it. The builds were debug ones, on 32 cores at a load of 90 to 195. A figure is from one run unless it says otherwise.
 Six of the scripts fail, and pass with their controls. Only the first of those uses a stock library. The others are raw sockets that behave as one could.

@@ -50,7 +50,7 @@ Those from before the finalize say nothing of their entries, so a discarded copy
 
 ### An attempt at the runs above a damaged table
 
-[The patch](attempts/chain-through-a-damaged-table.patch) keeps a damaged table in its chain if its label and end can be read, with a checksum that never fits. The replica then has a hole like any other.
+[The patch](../experiments/attempts/chain-through-a-damaged-table.patch) keeps a damaged table in its chain if its label and end can be read, with a checksum that never fits. The replica then has a hole like any other.
 In the store's test it got back all 200 keys of the run above, where none came back before, and the replica vouched for nothing. It wasn't kept, for two reasons that were reasoned and not run:
 
 - A merge's output that a power cut tore looks the same. It would replace its sound inputs, since a chain of fewer runs wins.

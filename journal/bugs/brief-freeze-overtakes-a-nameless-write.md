@@ -7,7 +7,7 @@ That happened in five runs of five. An earlier form of the script, which sent it
 
 **Cause.** The maps drop a gateway 2 to 3 s into a freeze, and it counts itself as frozen only at 5 s. Barriers cover that gap, but nameless clients pass none.
 
-**Attempts.** [One patch](../attempts/brief-freezes.patch) has three fixes, which `EBB_BRIEF_FREEZES` chooses. Each passed the script three times of three, where it otherwise failed three of three.
+**Attempts.** [One patch](../../experiments/attempts/brief-freezes.patch) has three fixes, which `EBB_BRIEF_FREEZES` chooses. Each passed the script three times of three, where it otherwise failed three of three.
 `measures/nameless_writes_in_a_stall.py` then counted what each does to nameless clients that await their writes, and so can't be overtaken. Each cell is the errors in five stalls. The machine's load was about 200.
 
 | Fix | Writing in a stall of 1.5 s | In one of 3.5 s | Idle in 1.5 s, writing later | Idle in 3.5 s | New at the next gateway |

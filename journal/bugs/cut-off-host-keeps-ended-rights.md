@@ -6,7 +6,7 @@
 
 **Cause.** A host goes by the orchestrator's last word.
 
-**The attempt.** We built [a lease of 10 s](../attempts/lease-on-rights.patch) for a gateway's logins and for its metrics.
+**The attempt.** We built [a lease of 10 s](../../experiments/attempts/lease-on-rights.patch) for a gateway's logins and for its metrics.
 
 | After 20 s | Without | With the lease |
 |---|---|---|

@@ -15,7 +15,7 @@ The same offset reads `PXAT`, so a step too far ends keys early. No reading tell
 |---|---|
 | Add the rest of the lag only to replies | Rejected on paper. `PEXPIRETIME` would no longer give back what `PEXPIREAT` had just been given |
 | Go by the primary's own clock wherever the readings leave room for it | Written, and dropped before it ran. On even links, a primary that is 60 ms fast would end `PXAT` keys that early |
-| Go as far as the middle of each reading, and no further than the primary's own clock | [Built](../attempts/middle-of-a-slow-reading.patch), and taken out again. It is exact on even links, whatever the primary's clock shows |
+| Go as far as the middle of each reading, and no further than the primary's own clock | [Built](../../experiments/attempts/middle-of-a-slow-reading.patch), and taken out again. It is exact on even links, whatever the primary's clock shows |
 
 With the third option, at a load of about 300 on 32 cores, the script found 5 to 34 ms in 13 runs, against 80 to 115 ms in four of the old build. Six of the 13 were within its 20 ms.
 

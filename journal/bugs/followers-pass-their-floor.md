@@ -18,7 +18,7 @@ All figures are from debug builds, on tmpfs, with up to six runs side by side an
 - The lowest samples had no mirrors, and files that were open but unlinked came only after compactions.
 - Of about 1,300 compactions, none failed, and none passed its estimate by more than the trace's rounding.
 
-**The attempt.** [`follower-keeps-room-to-compact.patch`](../attempts/follower-keeps-room-to-compact.patch) has two variants, for a value that would leave a follower no room to compact that value's shard.
+**The attempt.** [`follower-keeps-room-to-compact.patch`](../../experiments/attempts/follower-keeps-room-to-compact.patch) has two variants, for a value that would leave a follower no room to compact that value's shard.
 
 | The follower | Least MiB free in each run | Slowest recovery of deletions |
 |---|---|---|

@@ -13,7 +13,7 @@ A floor wasn't possible, since the generations were in the rows that are lost. W
 
 **Cost.** The mark is for good: in those slots, a gateway's first write gets `UNCERTAIN` if a failover leaves it in doubt. A list's page has a new variant, written only by a salvage.
 
-**An attempt to end the mark** is [`restarted-list-ends-its-mark.patch`](../attempts/restarted-list-ends-its-mark.patch). It takes a session whose generation is far above a seat's for one that began after the restart.
+**An attempt to end the mark** is [`restarted-list-ends-its-mark.patch`](../../experiments/attempts/restarted-list-ends-its-mark.patch). It takes a session whose generation is far above a seat's for one that began after the restart.
 `long_after_its_restart_a_list_...` then passes, with the other tests of the lists. But the patch's own test shows a write that ran before the restart being due again, when other gateways' clocks are behind.
 Both tests leave the same seats and send the same request, so no rule that goes by those can pass both. It wasn't kept.
 

@@ -17,7 +17,7 @@ In another run, garbage reached 208% of the live data, so writes were also held 
 
 **Wrong guesses.** We suspected that a slot's later writes were resent without end behind one that waited for room, and that a wake-up was lost. But some requests ended in every 3 s until the last had.
 
-**The attempt.** The line for the gateway's buffers forms anew whenever they have had room, so an old request can lose its place. [`oldest-request-has-the-gateways-turn.patch`](../attempts/oldest-request-has-the-gateways-turn.patch)
+**The attempt.** The line for the gateway's buffers forms anew whenever they have had room, so an old request can lose its place. [`oldest-request-has-the-gateways-turn.patch`](../../experiments/attempts/oldest-request-has-the-gateways-turn.patch)
 keeps the line in the order of each request's first wait. With it two clients timed out, in one run at a load average of 270. Without it, four runs had one, six, none and one. That shows no gain, so it wasn't kept.
 At that rate even a fair line is about a minute long.
 

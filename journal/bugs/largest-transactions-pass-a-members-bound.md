@@ -30,8 +30,8 @@ Now the log isn't scrubbed in a tick of 15 s in which an entry of 16 MiB came. E
 | Change | The highest member, in MiB |
 |---|---|
 | None | 317, 274, 312 |
-| [Blocks of 16 MiB always go back to the kernel at once](../attempts/huge-blocks-go-back-at-once.patch) | 362, 317, 267 |
-| [One huge request is read at a time, for up to 15 s](../attempts/one-huge-request-is-read-at-a-time.patch). Its log showed that none had taken over 3 s | 364, 429, 420 |
+| [Blocks of 16 MiB always go back to the kernel at once](../../experiments/attempts/huge-blocks-go-back-at-once.patch) | 362, 317, 267 |
+| [One huge request is read at a time, for up to 15 s](../../experiments/attempts/one-huge-request-is-read-at-a-time.patch). Its log showed that none had taken over 3 s | 364, 429, 420 |
 | **The scrub waits** | 276, 269, 286, 290, 283, 285 |
 
 Scrubbing a segment in pieces would be better, but was only weighed. It would rewrite the reading of frames, on which recovery and proofs rest.

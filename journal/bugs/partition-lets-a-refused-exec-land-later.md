@@ -17,7 +17,7 @@ takes a failed watch for one whose client has had an error. Four new bugs follow
 | `abort_after_an_outage_is_resent_unwatched` | An `EXEC` that the gateway aborts by itself leaves no digest, so its resend ran unwatched | A model's independent test |
 | `upgrade_forgets_a_watch_that_an_outage_failed` | A successor noted no watch without a slot, so `EXEC` ran unwatched after a restart | The same |
 
-We mended the first two, by failing a watch only once it has had its `OK` or more has come behind it. [The patch](../attempts/failing-open-watches.patch) has that form, and still has the causes of the other two.
+We mended the first two, by failing a watch only once it has had its `OK` or more has come behind it. [The patch](../../experiments/attempts/failing-open-watches.patch) has that form, and still has the causes of the other two.
 It also misses a gateway that hears the coordinators while a firewall blocks its own ports: there the first try still ran after the later write. The new bugs overwrite confirmed writes, and the old one needs a client that no library is, so we undid the fix.
 
 | Other option | Verdict |

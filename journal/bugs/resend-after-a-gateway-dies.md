@@ -33,7 +33,7 @@ The survivors would need the dead gateway's digests.
 
 The second and third were built. The fourth needs a new format.
 
-**The first attempt: notes at the standby.** [The patch](../attempts/notes-of-writes.patch) has a gateway send each burst's digests to its client's standby, and a beat every 100 ms. A write that equals one in the notes of a process that has been silent for 500 ms
+**The first attempt: notes at the standby.** [The patch](../../experiments/attempts/notes-of-writes.patch) has a gateway send each burst's digests to its client's standby, and a beat every 100 ms. A write that equals one in the notes of a process that has been silent for 500 ms
 gets `UNCERTAIN`, once its first try has expired. The standby also judges for a gateway that has restarted. If it doesn't answer in 800 ms, writes go without notes for 5 s.
 With `EBB_WRITE_NOTES=wait` a write starts once its note is held. With `beside` the note is sent as it starts, and nothing is awaited.
 
@@ -58,7 +58,7 @@ So the idea works for a lone death, but only with the wait. We expected `beside`
 **Why it wasn't kept.** The wait about halves the rate of pipelines, and costs single writes more, though a millisecond of it is only polling. It misses deaths in quick succession, probably since the standby had died first. And plain retirements got errors:
 by the code, a gateway that is switched off leaves notes of writes that were answered, and nothing withdraws those. The patch also sends its message to any release, and leaves out local gateways and the endpoint.
 
-**The second attempt: notes in the primary.** A primary sees every write anyway, so [this patch](../attempts/notes-in-the-primary.patch) adds no hop. It keeps each write's digest until that gateway has spoken 0.5 s after the answer, and gateways
+**The second attempt: notes in the primary.** A primary sees every write anyway, so [this patch](../../experiments/attempts/notes-in-the-primary.patch) adds no hop. It keeps each write's digest until that gateway has spoken 0.5 s after the answer, and gateways
 send a beat every 250 ms on links that have had writes. If a link closes, or is silent for 1.5 s, each of its notes costs one equal write of another gateway `UNCERTAIN`. `EBB_PRIMARY_NOTES=1` turns it on.
 The primary doesn't know the caller, so a neighbour's equal write can use a note up. The resend then runs, but a counter still rises by no more than its calls.
 

@@ -35,7 +35,7 @@ The two weren't tried apart. Together they passed the script's nine restarts in 
 **What is left.** Any such room is finite. A log could go round in its own blocks only if old entries could be flushed, and a table needs room too.
 The coordinators' room also loses a little at most compactions, and in that run their log stopped growing at the 16th restart. Reads still came back after each, probably only because the member did.
 
-**Another attempt** let a log that has no room left [delete its older mirrors](../attempts/full-log-takes-old-mirrors.patch), which `EBB_MIRRORS=1` turns on. Both runs were of debug builds, at a load average of 180 to 370 on 32 cores.
+**Another attempt** let a log that has no room left [delete its older mirrors](../../experiments/attempts/full-log-takes-old-mirrors.patch), which `EBB_MIRRORS=1` turns on. Both runs were of debug builds, at a load average of 180 to 370 on 32 cores.
 
 | | Reads stopped at restart |
 | --- | --- |

@@ -14,7 +14,7 @@
 | Allocate the room before a change is accepted | `fallocate` reserves blocks in the file system, and not in the pool. Only writing them would, which could fill the pool for its other users |
 | Let a person name each host's pool and its size | That is a new feature, and the only one of these that covers every kind |
 
-**The attempt** is [`thin-volumes-on-loop-devices.patch`](../attempts/thin-volumes-on-loop-devices.patch), which `EBB_THIN=1` turns on. Volumes whose loop devices have sparse files on one file system count as one disk,
+**The attempt** is [`thin-volumes-on-loop-devices.patch`](../../experiments/attempts/thin-volumes-on-loop-devices.patch), which `EBB_THIN=1` turns on. Volumes whose loop devices have sparse files on one file system count as one disk,
 with no more free than that has. The script and its control both passed, in one run each: the dry run exits with 3.
 
 It wasn't kept. It helps only loop devices, so the script would pass while every thin volume in real use still had the bug. It is also wrong for a volume that has been used: blocks that it has freed stay in

@@ -29,7 +29,7 @@ Two snapshots beside a dead third are now more often known to be old, and then n
 | The three are back before the primary has counted as down and that is reported, in about 2 s | Asking the neighbours before a shard goes on, and waiting for one that can't be reached |
 | Only a gateway stays up, as in a cluster of three members | A position in each reply, which gateways would keep and hand back |
 
-**Attempts.** Each case was then tried. [One patch](../attempts/witnesses-speak-at-once.patch) has both changes, which ran apart.
+**Attempts.** Each case was then tried. [One patch](../../experiments/attempts/witnesses-speak-at-once.patch) has both changes, which ran apart.
 
 | Case | What showed | What was built |
 |---|---|---|

@@ -13,7 +13,7 @@ For ioredis that holds at once. Other libraries get 600 ms first, since more of 
 
 | Option | Result |
 |---|---|
-| Refuse redirects to a second successor for a second after those to the first. [The patch](../attempts/one-successor-at-a-time.patch) | Worse: 8 of 17 rounds were out of order. Its refusals released the whole backlog just as the first successor was being sealed. The client then loaded a map without that gateway, and probably resent its calls there behind later ones. Its simulated test never passed either |
+| Refuse redirects to a second successor for a second after those to the first. [The patch](../../experiments/attempts/one-successor-at-a-time.patch) | Worse: 8 of 17 rounds were out of order. Its refusals released the whole backlog just as the first successor was being sealed. The client then loaded a map without that gateway, and probably resent its calls there behind later ones. Its simulated test never passed either |
 | Keep no replies back | On paper. New calls could come between a pipeline's resends |
 | **End the batch** | Kept. See the tests below |
 

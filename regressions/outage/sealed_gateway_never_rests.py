@@ -4,6 +4,7 @@
 A fleet's retirement seals many at once, and for as long as their hosts drain. With --control the host isn't sealed.
 """
 
+# Expected to fail: the gateway rests only some seconds after its seal.
 from harness import *
 
 
