@@ -195,7 +195,14 @@ fn old_backups_go_and_an_emptied_place_is_filled_again_on_an_admins_word() {
     eventually("a warning", || {
         ebb.status("db")["warnings"].to_string().contains("--take-over").then_some(())
     });
-    assert!(ebb.fails(1, "backup create db").contains("--take-over") && !folder.path().exists());
+    // A step that was under way at the rename makes the folder again, but must not complete.
+    if folder.path().exists() {
+        assert!(!folder.path().join("head").exists());
+        std::fs::remove_dir_all(folder.path()).unwrap();
+    }
+    let refusal = ebb.fails(1, "backup create db");
+    assert!(refusal.contains("--take-over"), "{refusal}");
+    assert!(!folder.path().exists());
     ebb.ok("backup create db --take-over");
     backed_up(&ebb);
     ebb.create("db", &format!("{SMALL}, shards: 2"));
