@@ -33,3 +33,5 @@ A transaction that it resends behind a later write of its key gets `UNCERTAIN no
 
 **Tests.** That script, which then passed 24 runs of 24 under the same crowding, and `a_seal_leaves_an_idle_ioredis_connected_if_it_came_by_a_stopover`.
 The script's clients no longer start afresh, so `spare_node_strands_an_unmoved_ioredis` now covers those that do.
+
+That second script later failed once, for 1 client of 12, at a load of about 600 on 32 cores. It is the same wrong answer, and wasn't traced.
