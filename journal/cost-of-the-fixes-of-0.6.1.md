@@ -67,3 +67,16 @@ No change was made for speed, so there is no gain to report. The trace shows not
 ## How to compare on this disk
 
 Compare the bytes and the processor time first. Three shrinks of each build can't show a change of under a fifth, however well they agree.
+
+## The last comparison
+
+`dd9805da`, which has all of this release's fixes, ran alternately with 0.6.0 after a warm-up of 15 s. Every promise held in each run, and all 31,251,000 keys read back right.
+The windows of 5 s leave out the deletion's and the next.
+
+| | Shrink, s | Write p99 before, ms | In the median window | In the worst | Processor time of the whole run, s |
+|---|---|---|---|---|---|
+| 0.6.0 | 48.2, 41.7, 43.9 | 6,849; 70; 3,310 | 1,045; 139; 191 | 4,293; 168; 537 | 3,303; 3,084; 2,962 |
+| `dd9805da` | 46.6, 56.2, 42.2 | 33, 37, 62 | 167, 166, 131 | 365, 467, 434 | 3,248; 3,446; 3,015 |
+
+The medians of the shrinks differ by 6%, and those of the processor time by 5%. Both are within the spread, so a cost of that size is neither shown nor ruled out.
+Two runs of 0.6.0 began behind, and so had a higher pace, of 86% and 59% against about 40%. That favours its time, and spoils its latency.

@@ -115,3 +115,18 @@ but `fincore` showed every table resident. The next 5 s have nearly caught up, s
 
 With 1 GB and 40,000 writes/s on 16 cores, `5ce1fdd9` took writes 1.2 s after the deletion. The last old process had gone after 0.32 s, the last new one had started after 0.51 s, and the last store was open after 0.80 s.
 The coordinators had a leader at 0.85 s. So no timer stood in the way, as in [the earlier trace](course-of-a-restart.md). The run at full size, where 1.8 s is the figure to explain, hasn't been traced.
+
+## The table of 0.6.0's manual
+
+These runs had `--warm-up 15s`.
+
+| Three alternated runs: median (range) | 0.6.0, at `8271b5b3` | 0.5.0 | Target |
+|---|---|---|---|
+| Request until converged, s | 60 (54–61) | 48 (42–65) | 1.2 times what the disk needs |
+| Last `drained` to last `destroyed`, s | 0.45 (0.43–0.71) | 1.8 (1.7–3.9) | 1 |
+| Deletion until every shard takes writes, s | 1.35 (1.25–1.41) | 2.06 (1.98–2.10) | 1 |
+| Write p50 beforehand, ms | 21 (20–21) | 24 (23–24) | |
+| Write p50 in the shrink's median 5 s, ms | 65 (55–76) | 59 (58–91) | |
+| Write p99 beforehand, ms | 42 (35–48) | 309 (48–330) | |
+| Write p99 in the shrink's median 5 s, ms | 190 (138–202) | 230 (127–343) | |
+| Write p99 in its worst 5 s, apart from the deletion's, ms | 582 (340–807) | 639 (279–1,376) | 1.5 times the p99 beforehand |
