@@ -13,6 +13,7 @@ An entry describes its own day, so the [manual](../README.md#docs) is right wher
 - [Measuring a shrink](measuring-a-shrink.md)
 - [The main job on the way to 0.6.0](main-job-figures.md)
 - [What the fixes of 0.6.1 cost the main job](cost-of-the-fixes-of-0.6.1.md)
+- [The last check of 0.6.1](the-last-check-of-0.6.1.md)
 - [The safety scripts after the first fixes of 0.6.1](safety-scripts-after-the-first-fixes.md)
 - [Latency in the main job](main-job-latency.md)
 - [The main job through faults, at its real size](main-job-through-faults.md)

@@ -34,4 +34,5 @@ A transaction that it resends behind a later write of its key gets `UNCERTAIN no
 **Tests.** That script, which then passed 24 runs of 24 under the same crowding, and `a_seal_leaves_an_idle_ioredis_connected_if_it_came_by_a_stopover`.
 The script's clients no longer start afresh, so `spare_node_strands_an_unmoved_ioredis` now covers those that do.
 
-That second script later failed once, for 1 client of 12, at a load of about 600 on 32 cores. It is the same wrong answer, and wasn't traced.
+That second script later failed in two runs of four, for one and two clients of 12, at loads of 200 to 600 on 32 cores. It is the same wrong answer, and wasn't traced.
+0.6.0 passed two runs of two, which is too few to say that it lacks the bug.

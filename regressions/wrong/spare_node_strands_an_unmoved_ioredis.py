@@ -4,6 +4,7 @@
 The first seal closes only those, so only they start afresh beside the ioredis at another gateway.
 """
 
+# Expected to fail: on a starved machine, a seal strands one or two of the twelve.
 import runpy
 
 from harness import *

@@ -4,6 +4,7 @@
 With --control they are never idle.
 """
 
+# Expected to fail: on a starved machine, writes fail, and about one move in a hundred reorders a pipeline.
 import runpy
 
 from harness import *

@@ -163,6 +163,13 @@ fn a_lone_stand_ins_long_log_stops_writes_only_while_its_disk_is_cramped() {
     assert_eq!(ebb_sim::run(1802001893).err(), None);
 }
 
+/// See `journal/the-last-check-of-0.6.1.md`.
+#[test]
+#[should_panic(expected = "the disk is nearly full")]
+fn no_write_is_refused_for_room_beside_a_hung_disk_and_a_split() {
+    assert_eq!(ebb_sim::run(1820073636).err().map(|broken| broken.to_string()), None);
+}
+
 #[test]
 fn a_drain_ends_after_a_recovery_that_finds_two_members_due_to_rest() {
     assert_eq!(ebb_sim::run(1799760294).err(), None);
