@@ -6,6 +6,8 @@ were read only after its first run.
 
 ## The latest result
 
+[The last check of 0.6.1](the-last-check-of-0.6.1.md) has the newest runs.
+
 A model that wrote none of the product listed what the manual promises, and wrote [a play](../regressions/generators/promises.py) that checks a recorded history against that list.
 The sections from [Choices](#choices) on are about the audit, which covers the older promises in more depth.
 

@@ -15,6 +15,15 @@ redis-py, ioredis 5 and 6, node-redis, valkey-glide and a local gateway. It resi
 | `f0169ab0` | 2,007,644 | Order broke 16 times, all for ioredis in hand-overs. 13 were [withheld redirects](bugs/withheld-redirects-reorder-ioredis.md), since fixed, and 3 [auto-pipelining](bugs/hand-over-reorders-auto-pipelining-ioredis.md) |
 | `dd9805da` | 778,589 | None of the 28 broke, apart from the known bugs. Those were 43 doubled writes and 14 other wrong replies or orders, after a library had resent. This run had no auto-pipelining client, and that bug's own script still fails |
 
+## The audit
+
+These are first runs on `dd9805da`, with no check or story changed. [An earlier run](independent-check.md#the-audit-on-the-way-to-061), on `f0169ab0`, failed.
+
+| Seed | Requests | Volumes destroyed | Of 60 checks |
+|---|---|---|---|
+| 9301 | 2,134,861 | 324 | **`progress` broke,** once: `bytesMoved` went back to 0 as the store was lost, which is a known bug |
+| 9302 | 2,382,390 | 314 | All held |
+
 ## The upgrade
 
 Another model's script upgraded the real 0.6.0 to `dd9805da` under load, rolled back, upgraded again and finalized. It had a local gateway, and a hold that began on 0.6.0. It passed with one controller and with three.
