@@ -52,6 +52,9 @@ Those that failed ran again on `dd9805da`, at a load of 150 to 300, but for `ref
 | A proof read the data 1.86 times | `restart_repeats_the_read_back`, which failed its second run too |
 | A client's error or a time limit, in the first run only | The other 14, none of which reported a wrong value |
 
+Six ran a third time, at a load of 40 to 70. `even_shrink_copies_across_zones` and `lone_leaver_sends_everything` then read every key back, and `largest_mset_stalls_its_members` and `bulk_loaders_are_refused` passed too.
+`restart_repeats_the_read_back` read the data 1.76 times, and `power_cut_spoils_a_stamp` ran out of time again. So load doesn't explain those two. They are open, and untraced.
+
 ## The simulator
 
 These are first runs on `ceae3f12`.

@@ -5,6 +5,7 @@ A copy goes on where it was after a restart, and so should this: in all, it may 
 With --control no pod is deleted.
 """
 
+# Expected to fail: the proof reads the data about 1.8 times.
 from capped import *
 
 RATE = 15_000_000

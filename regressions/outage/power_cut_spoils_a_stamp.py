@@ -6,6 +6,7 @@ calls that change a folder or sync one. The power then fails, with or without al
 with `--xfs` or `--btrfs` on those. With `--control` it is not killed.
 """
 
+# Expected to fail: it runs out of time, which is not traced.
 import itertools
 
 from backups import *
